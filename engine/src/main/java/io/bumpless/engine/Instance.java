@@ -251,17 +251,6 @@ public final class Instance {
     }
   }
 
-  /**
-   * Loads the objects that a step on {@code state} reads into the processor's cache. Each refers to
-   * the next, so a step waits for one cache miss after another. Call this for a few dozen instances
-   * in a row before their steps, and their misses overlap.
-   *
-   * @return a value without meaning, which the caller must store so that the reads are not removed
-   */
-  public long prefetch(State state) {
-    return component.touchObjects() + state.getTables().touchObjects();
-  }
-
   /** Returns true if the last step failed only because one of its inputs had failed. */
   public boolean hasFailedInput() {
     return hasFailedInput;
@@ -282,12 +271,23 @@ public final class Instance {
     return BoundComponent.create(source, keepsScope ? scope : componentScope);
   }
 
+  BoundComponent getComponent() {
+    return component;
+  }
+
+  /** Reads fields at both ends of this object, to prefetch it. The result has no meaning. */
+  long touchFields() {
+    return definitionHash + (lastSteppedState == null ? 1 : 0);
+  }
+
   StateLayout getLayout() {
     return component.getLayout();
   }
 
   private void runStep(StepContext context, State state, long tick, Value[] inputs, Value output) {
-    lastSteppedState = state;
+    if (lastSteppedState != state) {
+      lastSteppedState = state;
+    }
     TableSet tables = state.getTables();
     Throwable failure;
     boolean isCommitted = false;

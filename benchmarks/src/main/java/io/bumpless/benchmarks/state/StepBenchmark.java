@@ -1,5 +1,8 @@
 package io.bumpless.benchmarks.state;
 
+import io.bumpless.engine.StepPrefetcher;
+import java.util.ArrayList;
+import java.util.stream.IntStream;
 import io.bumpless.components.probe.ProbeType;
 import io.bumpless.engine.Instance;
 import io.bumpless.engine.binding.StepContext;
@@ -46,22 +49,21 @@ public class StepBenchmark {
   private static final int INSTANCE_COUNT = 4000;
   private static final int CACHE_LINE_WORDS = 8;
 
-  private record Replica(Instance instance, io.bumpless.engine.State state) {}
-
   @Param({"0", "1024"})
   public long stateBytes;
 
   @Param({"false", "true"})
   public boolean isJar;
 
-  @Param({"0", "32"})
-  public int prefetchCount;
+  @Param({"false", "true"})
+  public boolean isPrefetched;
 
   /** What the rest of the machine reads between two ticks. */
   @Param({"64"})
   public int evictedMib;
 
-  private final Replica[] replicas = new Replica[INSTANCE_COUNT];
+  private final Instance[] instances = new Instance[INSTANCE_COUNT];
+  private final io.bumpless.engine.State[] states = new io.bumpless.engine.State[INSTANCE_COUNT];
   private final StepContext context = new StepContext();
   private final Value[] inputs = {new Value()};
   private final Value output = new Value();
@@ -71,13 +73,14 @@ public class StepBenchmark {
   @Setup(Level.Trial)
   public void loadReplicas() throws IOException {
     ComponentCode code = isJar ? loadComponentsAsJar() : ComponentCode.getBuiltIn();
-    for (int index = 0; index < INSTANCE_COUNT; index++) {
-      Instance instance =
-          new Instance(code, defineProbe(index), new Timing(20, 0, 0), ClassScope.LIVE);
-      replicas[index] = new Replica(instance, instance.createState().runToCompletion());
-    }
+    List<Integer> indexes = new ArrayList<>(IntStream.range(0, INSTANCE_COUNT).boxed().toList());
     // A worker does not step its replicas in the order in which it has loaded them.
-    Collections.shuffle(Arrays.asList(replicas), new Random(1));
+    Collections.shuffle(indexes, new Random(1));
+    for (int index : indexes) {
+      instances[index] =
+          new Instance(code, defineProbe(index), new Timing(20, 0, 0), ClassScope.LIVE);
+      states[index] = instances[index].createState().runToCompletion();
+    }
     inputs[0].wrap(ValueKind.PRESENT, new byte[64], 0, 64);
     otherData = new long[evictedMib * (1 << 20) / Long.BYTES];
   }
@@ -95,14 +98,11 @@ public class StepBenchmark {
     tick++;
     long sum = 0;
     for (int index = 0; index < INSTANCE_COUNT; index++) {
-      if (prefetchCount > 0 && index % prefetchCount == 0) {
-        for (int next = index; next < Math.min(index + prefetchCount, INSTANCE_COUNT); next++) {
-          sum += replicas[next].instance().prefetch(replicas[next].state());
-        }
+      if (isPrefetched && index % StepPrefetcher.STEP_COUNT == 0) {
+        sum += StepPrefetcher.prefetchSteps(instances, states, index);
       }
-      Replica replica = replicas[index];
-      replica.instance().step(context, replica.state(), tick, inputs, output);
-      replica.state().migrateWrites();
+      instances[index].step(context, states[index], tick, inputs, output);
+      states[index].migrateWrites();
     }
     return sum;
   }

@@ -39,34 +39,33 @@ public final class BoundComponent {
   private static final StateLayout NO_STATE = new StateLayout("", List.of());
 
   private final ComponentSource source;
-  private final ComponentDefinition definition;
-  private final Timing timing;
   private final ClassScope scope;
-  private final long seed;
+  private final ComponentObjects objects;
   private final StateLayout layout;
   private final StateLayout requiredLayout;
 
-  // Copies of the definition's fields, which lies on another memory page.
+  // What a step needs of the source and of the current object, each of which is a cache miss away.
+  private final Timing timing;
+  private final long seed;
+  private final long wcetUs;
   private final int inputCount;
   private final int sameTickInputCount;
   private final boolean stepsWhenAbsent;
   private final boolean failsWithInput;
   private final boolean hasCacheAllowance;
-  private final long wcetUs;
-
-  private ComponentType type;
-  private @Nullable PooledClasses pooledClasses;
   private Component component;
-  private volatile Declarations declarations;
-  private LeakDetector leakDetector = new LeakDetector();
-  private long bytesUntilLeakCheck = leakDetector.drawIntervalBytes();
-  private @Nullable SpareObjects spareObjects;
-  private boolean hasReportedLeak;
-  private @Nullable TableSet boundTables;
-  private long stepTick;
+  private @Nullable TableHandle firstTable;
+  private @Nullable Runnable skippedStepAction;
+  private @Nullable PooledClasses pooledClasses;
+
+  private long bytesUntilLeakCheck;
   private @Nullable ComponentLog log;
-  private @Nullable Table firstTable;
   private @Nullable String alarm;
+
+  // Those of the running or last step.
+  private @Nullable TableSet stepTables;
+  private long stepTick;
+  private boolean areTablesAccessible;
 
   /**
    * Creates the component.
@@ -81,48 +80,35 @@ public final class BoundComponent {
   private BoundComponent(
       ComponentSource source, ClassScope scope, Supplier<ComponentType> typeSupplier) {
     this.source = source;
-    definition = source.definition();
-    timing = source.timing();
-    hasCacheAllowance = source.hasCacheAllowance();
     this.scope = scope;
+    ComponentDefinition definition = source.definition();
+    timing = source.timing();
     seed =
         UUID.nameUUIDFromBytes(definition.name().getBytes(StandardCharsets.UTF_8))
             .getMostSignificantBits();
+    wcetUs = definition.wcetUs();
     sameTickInputCount = definition.inputs().size();
+    inputCount = sameTickInputCount + definition.delayedInputs().size();
     stepsWhenAbsent = definition.stepWhenAbsent();
     failsWithInput = definition.onFailedInput() == ComponentDefinition.FailedInputPolicy.FAIL;
-    wcetUs = definition.wcetUs();
-    declarations = new Declarations(this, definition);
-    inputCount = declarations.getInputNames().size();
-    ComponentType ownType = callWithSetupBudget("", null, typeSupplier);
-    type = ownType;
-    pooledClasses = PooledClasses.findClasses(ownType);
-    component = callWithSetupBudget("", ownType, () -> ownType.create(declarations));
-    layout = callWithSetupBudget("", ownType, declarations::finish);
-    firstTable = declarations.getFirstTable();
-    requiredLayout = declarations.getRequiredLayout(layout);
-    assignJvmHashes(ownType, component, declarations);
+    hasCacheAllowance = source.hasCacheAllowance();
+    objects = new ComponentObjects(this, source, scope, typeSupplier);
+    bindObject(objects.getCurrent());
+    layout = objects.getCurrent().layout();
+    requiredLayout = getDeclarations().getRequiredLayout(layout);
+    bytesUntilLeakCheck = objects.getCurrent().leakDetector().drawIntervalBytes();
   }
 
   /** Returns another object of this definition, in {@code copy} of its classes. */
   BoundComponent createInCopy(PooledClasses copy) {
     return LargeStack.callOrRepeat(
-        () -> new BoundComponent(source, scope, () -> copy.copyType(type)));
+        () -> new BoundComponent(source, scope, () -> copy.copyType(getType())));
   }
 
   /** Creates the objects that steps switch to while another step holds this one's classes. */
   public void prepareSpareObjects() {
-    if (pooledClasses == null) {
-      return;
-    }
-    try {
-      for (PooledClasses copy : pooledClasses.listPreparedCopies(scope)) {
-        if (!copy.equals(pooledClasses)) {
-          getSpareObjects().addObject(copy, createObject(copy.copyType(type)));
-        }
-      }
-    } catch (OutOfMemoryError _) {
-      // The component runs without them.
+    if (pooledClasses != null) {
+      objects.prepareSpares(pooledClasses);
     }
   }
 
@@ -135,7 +121,7 @@ public final class BoundComponent {
   }
 
   public ComponentDefinition getDefinition() {
-    return definition;
+    return source.definition();
   }
 
   public StateLayout getLayout() {
@@ -148,11 +134,11 @@ public final class BoundComponent {
   }
 
   public ComponentProfile createProfile() {
-    return declarations.createProfile(layout);
+    return getDeclarations().createProfile(layout);
   }
 
   public SortedMap<String, Double> readMetrics() {
-    return declarations.readMetrics();
+    return getDeclarations().readMetrics();
   }
 
   public @Nullable String getAlarm() {
@@ -161,7 +147,7 @@ public final class BoundComponent {
 
   /** Sends the component's log lines to the process log; a rehearsal's are dropped. */
   public void enableLog() {
-    log = new ComponentLog(definition.name());
+    log = new ComponentLog(getDefinition().name());
   }
 
   public void checkSuccessorOf(ComponentDefinition previous) {
@@ -172,7 +158,7 @@ public final class BoundComponent {
 
   /** Returns the origin of each table of the initial state. */
   public List<TableOrigin> planInitialState() {
-    return new MigrationPlanner(NO_STATE, layout).finish(declarations);
+    return new MigrationPlanner(NO_STATE, layout).finish(getDeclarations());
   }
 
   /**
@@ -188,7 +174,7 @@ public final class BoundComponent {
           if (!source.equals(layout) && !source.getTables().isEmpty()) {
             component.planMigration(planner);
           }
-          return planner.finish(declarations);
+          return planner.finish(getDeclarations());
         });
   }
 
@@ -213,10 +199,15 @@ public final class BoundComponent {
     return value;
   }
 
-  /** Reads the objects that a step reads, to prefetch them. The result has no meaning. */
-  public long touchObjects() {
+  /** Reads fields at both ends of this object, to prefetch it. The result has no meaning. */
+  public long touchFields() {
+    return seed + (stepTables == null ? 1 : 0);
+  }
+
+  /** Like {@link #touchFields}, for the component's own object and its first table. */
+  public long touchObject() {
     // Testing its class is the only way to read an arbitrary component.
-    long sum = wcetUs + (component instanceof Record ? 1 : 0) + (log == null ? 1 : 0);
+    long sum = component instanceof Record ? 1 : 0;
     return firstTable == null ? sum : sum + firstTable.getRecordBytes();
   }
 
@@ -244,7 +235,7 @@ public final class BoundComponent {
   }
 
   public boolean hasSkippedStepAction() {
-    return declarations.getSkippedStepAction() != null;
+    return skippedStepAction != null;
   }
 
   /** Like {@link #tryStep}, for a component that {@link #hasSkippedStepAction}. */
@@ -266,7 +257,7 @@ public final class BoundComponent {
       return LargeStack.<@Nullable Throwable>repeatCall(
           () -> {
             tables.restartStep();
-            replaceCorruptClasses();
+            objects.replaceCorruptClasses();
             return attemptCall(context, tables, tick, inputs, output, isSkipped);
           });
     }
@@ -283,7 +274,7 @@ public final class BoundComponent {
     try {
       return callStep(context, tables, tick, inputs, output, isSkipped, hasCacheAllowance);
     } catch (OutOfMemoryError _) {
-      recreateComponent(type);
+      objects.recreateCurrent();
       tables.restartStep();
       return callStep(context, tables, tick, inputs, output, isSkipped, hasCacheAllowance);
     } finally {
@@ -291,45 +282,8 @@ public final class BoundComponent {
     }
   }
 
-  private void replaceCorruptClasses() {
-    if (ComponentCode.isCorrupt(type)) {
-      spareObjects = null;
-      recreateComponent(source.typeFactory().apply(scope));
-    }
-  }
-
-  /** Moves the component to another copy of its classes if a concurrent step uses its own. */
   private @Nullable PooledClasses acquireClasses() {
-    if (pooledClasses == null) {
-      return null;
-    }
-    if (spareObjects != null) {
-      spareObjects.refreshObjects();
-    }
-    PooledClasses acquired = pooledClasses.acquireCopy(scope);
-    if (!acquired.equals(pooledClasses)) {
-      try {
-        switchCopy(pooledClasses, acquired);
-      } catch (RuntimeException | Error e) {
-        acquired.release();
-        throw e;
-      }
-    }
-    return acquired;
-  }
-
-  private void switchCopy(PooledClasses source, PooledClasses target) {
-    ComponentObject spare = getSpareObjects().removeObject(target);
-    ComponentObject previous = new ComponentObject(type, component, declarations, leakDetector);
-    setObject(spare != null ? spare : createObject(target.copyType(type)));
-    getSpareObjects().addObject(source, previous);
-  }
-
-  private SpareObjects getSpareObjects() {
-    if (spareObjects == null) {
-      spareObjects = new SpareObjects();
-    }
-    return spareObjects;
+    return pooledClasses == null ? null : objects.acquireClasses(pooledClasses);
   }
 
   private static void releaseClasses(@Nullable PooledClasses acquired) {
@@ -352,12 +306,16 @@ public final class BoundComponent {
       boolean isSkipped,
       boolean hasAllowance) {
     if (bytesUntilLeakCheck < 0) {
-      releaseLeak();
-      bytesUntilLeakCheck = leakDetector.drawIntervalBytes();
+      objects.releaseLeak(log);
+      bytesUntilLeakCheck = objects.getCurrent().leakDetector().drawIntervalBytes();
     }
     context.reset(tick, inputs, inputCount, log);
-    boundTables = tables;
+    // Storing a reference makes the next collection scan this object, even if it is the same.
+    if (stepTables != tables) {
+      stepTables = tables;
+    }
     stepTick = tick;
+    areTablesAccessible = true;
     ExecutionBudget.armStep(wcetUs, hasAllowance, seed, timing, context);
     try {
       Throwable failure = invokeComponent(context, output, isSkipped);
@@ -366,7 +324,7 @@ public final class BoundComponent {
       }
     } finally {
       bytesUntilLeakCheck -= ExecutionBudget.disarm();
-      boundTables = null;
+      areTablesAccessible = false;
     }
     tables.restartStep();
     return callStep(context, tables, tick, inputs, output, isSkipped, false);
@@ -376,12 +334,12 @@ public final class BoundComponent {
       StepContext context, Value output, boolean isSkipped) {
     try {
       if (isSkipped) {
-        requireNonNull(declarations.getSkippedStepAction()).run();
+        requireNonNull(skippedStepAction).run();
       } else {
         component.step(context);
       }
     } catch (Throwable e) {
-      Failures.rethrowIfFatal(e, type);
+      Failures.rethrowIfFatal(e, getType());
       if (scope == ClassScope.REHEARSAL && pooledClasses != null && Failures.isExhaustion(e)) {
         // The abort may have left a static cache half filled, which no later change must inherit.
         pooledClasses.removeFromPool();
@@ -389,69 +347,19 @@ public final class BoundComponent {
       output.setMarker(ValueKind.FAILED);
       return e;
     }
-    alarm = context.getAlarm();
+    if (alarm != null || context.getAlarm() != null) {
+      alarm = context.getAlarm();
+    }
     context.exposeOutputAs(output);
     return null;
   }
 
-  private void assignJvmHashes(ComponentType newType, Component created, Declarations declared) {
-    if (!SemanticsChange.ORDERED_HASH_COLLECTIONS.isIn(definition.semanticsVersion())) {
-      RetainedMemory.assignJvmHashes(newType, listRoots(created, declared));
-    }
-  }
-
-  private static List<Object> listRoots(Component component, Declarations declarations) {
-    List<Object> roots = new ArrayList<>(List.of(component));
-    declarations.collectCacheRoots(roots);
-    return roots;
-  }
-
-  private void releaseLeak() {
-    LeakDetector.Leak leak = leakDetector.findLeak(type, listRoots(component, declarations));
-    if (leak == LeakDetector.Leak.NONE) {
-      return;
-    }
-    if (log != null && !hasReportedLeak) {
-      log.reportLeak(leak == LeakDetector.Leak.STATIC_FIELDS);
-      hasReportedLeak = true;
-    }
-    if (leak == LeakDetector.Leak.INSTANCE_FIELDS) {
-      recreateComponent(type);
-      return;
-    }
-    if (pooledClasses != null) {
-      pooledClasses.removeFromPool();
-    }
-    spareObjects = null;
-    ComponentType previousType = type;
-    recreateComponent(ComponentCode.reloadType(type));
-    RetainedMemory.releaseStaticFields(previousType);
-  }
-
-  /** Fields are scratch space by contract, so a new object computes the same outputs. */
-  private void recreateComponent(ComponentType newType) {
-    setObject(createObject(newType));
-  }
-
-  private ComponentObject createObject(ComponentType newType) {
-    return LargeStack.callOrRepeat(
-        () -> {
-          Declarations repeated = new Declarations(this, definition);
-          Component created = callWithSetupBudget("", newType, () -> newType.create(repeated));
-          repeated.finish();
-          assignJvmHashes(newType, created, repeated);
-          return new ComponentObject(newType, created, repeated, new LeakDetector());
-        });
-  }
-
-  private void setObject(ComponentObject object) {
-    object.declarations().restoreMetrics(readMetrics());
-    type = object.type();
+  /** Makes {@code object} the one that steps. */
+  void bindObject(ComponentObject object) {
     component = object.component();
-    declarations = object.declarations();
-    firstTable = declarations.getFirstTable();
-    leakDetector = object.leakDetector();
-    pooledClasses = PooledClasses.findClasses(type);
+    firstTable = object.declarations().getFirstTable();
+    skippedStepAction = object.declarations().getSkippedStepAction();
+    pooledClasses = object.findPooledClasses();
   }
 
   long getStepTick() {
@@ -459,21 +367,29 @@ public final class BoundComponent {
   }
 
   TableSet getBoundTables() {
-    if (boundTables == null) {
+    if (!areTablesAccessible) {
       throw new IllegalStateException("a table is accessible only in Component.step");
     }
-    return boundTables;
+    return requireNonNull(stepTables);
   }
 
   /** Runs {@code call} without access to the tables, and without charging the current step. */
   <T> T callIsolated(Supplier<T> call) {
-    TableSet suspendedTables = boundTables;
-    boundTables = null;
+    boolean wereTablesAccessible = areTablesAccessible;
+    areTablesAccessible = false;
     try {
-      return ExecutionBudget.callWithOwnBudget(definition.wcetUs(), call);
+      return ExecutionBudget.callWithOwnBudget(wcetUs, call);
     } finally {
-      boundTables = suspendedTables;
+      areTablesAccessible = wereTablesAccessible;
     }
+  }
+
+  private ComponentType getType() {
+    return objects.getCurrent().type();
+  }
+
+  private Declarations getDeclarations() {
+    return objects.getCurrent().declarations();
   }
 
   private void runWithSetupBudget(String failurePrefix, Runnable call) {
@@ -486,18 +402,6 @@ public final class BoundComponent {
   }
 
   private <T> T callRepeatably(String failurePrefix, Supplier<T> call) {
-    return LargeStack.callOrRepeat(() -> callWithSetupBudget(failurePrefix, type, call));
-  }
-
-  private static <T> T callWithSetupBudget(
-      String failurePrefix, @Nullable ComponentType callee, Supplier<T> call) {
-    try {
-      return requireNonNull(
-          ExecutionBudget.callWithOwnBudget(ExecutionBudget.SETUP_US, call),
-          "the component returned null");
-    } catch (Throwable e) {
-      Failures.rethrowIfFatal(e, callee);
-      throw Failures.toRefusal(failurePrefix, e);
-    }
+    return LargeStack.callOrRepeat(() -> SetupCalls.callWithBudget(failurePrefix, getType(), call));
   }
 }

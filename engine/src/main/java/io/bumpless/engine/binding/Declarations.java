@@ -44,7 +44,7 @@ final class Declarations implements Setup {
   private String stateFormat = "";
   private String outputType = "";
   private @Nullable Runnable skippedStepAction;
-  private @Nullable Table firstTable;
+  private @Nullable TableHandle firstTable;
   private boolean hasOptionalTable;
   private boolean isFinished;
 
@@ -90,7 +90,7 @@ final class Declarations implements Setup {
         List.of(inputTypes));
   }
 
-  @Nullable Table getFirstTable() {
+  @Nullable TableHandle getFirstTable() {
     return firstTable;
   }
 
@@ -240,7 +240,7 @@ final class Declarations implements Setup {
       throw new IllegalArgumentException("table " + layout.name() + " follows an optional table");
     }
     tables.add(layout);
-    Table table = new TableHandle(owner, tables.size() - 1, layout);
+    TableHandle table = new TableHandle(owner, tables.size() - 1, layout);
     firstTable = firstTable == null ? table : firstTable;
     return table;
   }

@@ -83,6 +83,8 @@ public final class Failures {
       String className = frame.getClassName();
       boolean isCaller =
           className.equals(BoundComponent.class.getName())
+              || className.equals(ComponentObjects.class.getName())
+              || className.equals(SetupCalls.class.getName())
               || className.startsWith(ComputedRecords.class.getName());
       if (frameCount == MAX_FRAME_COUNT || (isCaller && frameCount > 0)) {
         return;

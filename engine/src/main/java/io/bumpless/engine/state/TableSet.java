@@ -77,11 +77,25 @@ public final class TableSet extends ReferenceCounted {
     return stepCount;
   }
 
-  /** Reads the objects that a step reads, to prefetch them. The result has no meaning. */
-  public long touchObjects() {
-    long sum = stepCount + (undoLog == ownUndoLog ? 1 : 0);
+  /** Reads fields at both ends of this object, to prefetch it. The result has no meaning. */
+  public long touchFields() {
+    return stepCount + (undoLog == ownUndoLog ? 1 : 0);
+  }
+
+  /** Like {@link #touchFields}, for the object of each table. */
+  public long touchTables() {
+    long sum = 0;
     for (StoredTable table : tables) {
       sum += table.getRecordCount() + (table.getWords() instanceof NativeWords ? 1 : 0);
+    }
+    return sum;
+  }
+
+  /** Like {@link #touchFields}, for the start of each table, which is all of a small one. */
+  public long touchFirstWords() {
+    long sum = 0;
+    for (StoredTable table : tables) {
+      sum += table.getRecordCount() == 0 ? 0 : table.getWords().get(0);
     }
     return sum;
   }
@@ -119,7 +133,10 @@ public final class TableSet extends ReferenceCounted {
     if (isShared) {
       beginSharedStep();
     }
-    undoLog = isShared && !observers.isEmpty() ? ownUndoLog : threadUndoLog;
+    UndoLog stepUndoLog = isShared && !observers.isEmpty() ? ownUndoLog : threadUndoLog;
+    if (undoLog != stepUndoLog) {
+      undoLog = stepUndoLog;
+    }
     if (recordCountsBeforeStep != null) {
       copyRecordCounts(recordCountsBeforeStep);
     }

@@ -1,5 +1,6 @@
 package io.bumpless.worker.fragment;
 
+import io.bumpless.engine.StepPrefetcher;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.engine.Instance;
@@ -32,7 +33,6 @@ import org.slf4j.LoggerFactory;
  */
 final class Program implements Runnable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Program.class);
-  private static final int PREFETCH_STEP_COUNT = 32;
 
   private final Clock clock;
   private final Wiring wiring;
@@ -125,8 +125,8 @@ final class Program implements Runnable {
     long nowNs = clock.getMonotonicNs();
     try {
       do {
-        if (nextStep % PREFETCH_STEP_COUNT == 0 && isSingleTick) {
-          buffers.prefetchSum = prefetchSteps(nextStep);
+        if (nextStep % StepPrefetcher.STEP_COUNT == 0 && isSingleTick) {
+          buffers.prefetchSum = StepPrefetcher.prefetchSteps(instances, states, nextStep);
           nowNs = clock.getMonotonicNs();
         }
         nowNs = runTimedStep(nextStep, tick, buffers, nowNs);
@@ -198,16 +198,6 @@ final class Program implements Runnable {
         }
       }
     }
-  }
-
-  /** Lets the cache misses of the next steps overlap. */
-  private long prefetchSteps(int firstStep) {
-    int endStep = Math.min(instances.length, firstStep + PREFETCH_STEP_COUNT);
-    long sum = 0;
-    for (int step = firstStep; step < endStep; step++) {
-      sum += instances[step].prefetch(states[step]);
-    }
-    return sum;
   }
 
   /** Returns the time at the end. */
