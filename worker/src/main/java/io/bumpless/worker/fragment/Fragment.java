@@ -272,12 +272,11 @@ public final class Fragment extends Job {
 
   private void publishFrame(Frame frame) {
     traceEvent(EventKind.FRAGMENT_FINISHED, nextTick, frame.getEndTick());
-    requireNonNull(program).recordHistories();
+    requireNonNull(program).recordTick();
     nextTick = frame.getEndTick();
     requireNonNull(outputs).publishFrame(frame);
     services.hub().deliverLocalFrames();
     inputs.release(nextTick);
-    requireNonNull(program).recordStatistics();
     requireNonNull(cursor).finishTick(frame);
     if (!host.isTemporary()) {
       writeDueSnapshots(nextTick - 1);

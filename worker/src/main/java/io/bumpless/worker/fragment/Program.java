@@ -171,33 +171,10 @@ final class Program implements Runnable {
     return hasCrashed;
   }
 
-  /** Records the complete tick's steps. Unlike they, it runs on the event loop. */
-  void recordStatistics() {
-    Frame frame = outputs.getFrame();
-    for (int step = 0; step < instances.length; step++) {
-      ValueKind kind = frame.getKind(step);
-      if (kind != ValueKind.ABSENT && frame.getTick() < forcedFailureTicks[step]) {
-        statistics.recordStep(step, frame.getTick(), kind, wcetsNs[step]);
-      }
-    }
-  }
-
-  /**
-   * Adds the complete tick's steps to their replicas' histories. The inputs must not be released
-   * yet.
-   */
-  void recordHistories() {
-    Frame frame = outputs.getFrame();
-    for (int step = 0; step < instances.length; step++) {
-      if (frame.extendsHistory(step)) {
-        history.addStep(step, frame.getTick(), frame.getHistoryHash(step));
-        int endInput = wiring.getFirstInput(step + 1);
-        for (int input = wiring.getFirstInput(step); input < endInput; input++) {
-          history.addInputHash(
-              frames[wiring.getFrameIndex(input)].getHistoryHash(wiring.getSlot(input)));
-        }
-      }
-    }
+  /** Adds the complete tick to the histories and statistics. It runs on the event loop. */
+  void recordTick() {
+    history.finishTick();
+    statistics.recordTick(outputs.getFrame().getTick());
   }
 
   /** Returns the time at the end. */
@@ -207,7 +184,8 @@ final class Program implements Runnable {
     runStep(step, tick, buffers);
     long cpuNs = isCpuTimed ? clock.getThreadCpuNs() - startCpuNs : ReplicaStatistics.NOT_MEASURED;
     long endNs = clock.getMonotonicNs();
-    statistics.setMeasurement(step, endNs - startNs, cpuNs, instances[step].getAlarm() != null);
+    ValueKind kind = tick < forcedFailureTicks[step] ? buffers.output.kind() : ValueKind.ABSENT;
+    statistics.addStep(step, kind, endNs - startNs, cpuNs, instances[step].getAlarm() != null);
     // A conversion can take far longer than its step, and must leave the event loop with it.
     if (states[step].migrateWrites()) {
       endNs = clock.getMonotonicNs();
@@ -229,8 +207,11 @@ final class Program implements Runnable {
       int slot = wiring.getSlot(firstInput + index);
       frame.readValue(slot, inputs[index]);
       provenance = Provenance.addInput(provenance, frame.getProvenance(slot));
-      inputsHash = chainHash(inputsHash, frame.getHistoryHash(slot));
-      extendsHistory |= inputs[index].kind() == ValueKind.PRESENT || frame.extendsHistory(slot);
+      long inputHash = frame.getHistoryHash(slot);
+      buffers.inputHashes[index] = (int) inputHash;
+      inputsHash = chainHash(inputsHash, inputHash);
+      extendsHistory =
+          extendsHistory || inputs[index].kind() == ValueKind.PRESENT || frame.extendsHistory(slot);
     }
     Instance instance = instances[step];
     State state = states[step];
@@ -248,6 +229,7 @@ final class Program implements Runnable {
     if (extendsHistory || output.kind() == ValueKind.PRESENT) {
       state.setHistoryHash(
           chainHash(chainHash(previousHash + tick, inputsHash), hashValue(output, buffers.crc)));
+      history.addStep(step, tick, state.getHistoryHash(), buffers.inputHashes);
     }
     outputs.addValue(output, previousHash, state.getHistoryHash(), provenance);
   }

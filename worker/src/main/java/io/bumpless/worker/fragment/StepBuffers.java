@@ -17,6 +17,9 @@ final class StepBuffers {
   final CRC32C crc = new CRC32C();
   Value[] inputs = {};
 
+  /** The low bits of the history hash of each input. */
+  int[] inputHashes = {};
+
   /** Storing the result of a prefetch keeps the JIT compiler from removing its reads. */
   long prefetchSum;
 
@@ -27,6 +30,7 @@ final class StepBuffers {
     StepBuffers buffers = CURRENT.get();
     if (buffers.inputs.length < minInputCount) {
       buffers.inputs = Stream.generate(Value::new).limit(minInputCount).toArray(Value[]::new);
+      buffers.inputHashes = new int[minInputCount];
     }
     return buffers;
   }

@@ -50,7 +50,8 @@ public final class HistoryLog {
   /** The newest row. The initial one is not among {@link #rows}, and has no step. */
   private Row newest;
 
-  private int nextOffset;
+  /** The row of the running tick, if it has a later tick than {@link #newest}. */
+  private Row pending;
 
   public HistoryLog(int slotCount, IntUnaryOperator getInputCount, long firstTick) {
     this.firstTick = firstTick;
@@ -62,20 +63,37 @@ public final class HistoryLog {
     maxRowCount = (int) Math.max(2, (long) MAX_WORDS_PER_SLOT * slotCount / offsets[slotCount]);
     newest = new Row(firstTick - 1, offsets[slotCount]);
     Arrays.fill(newest.words, (int) newest.tick);
+    pending = new Row(newest.tick, offsets[slotCount]);
   }
 
-  /** Records a step. Call {@link #addInputHash} for each of its inputs afterwards. */
-  public void addStep(int slot, long tick, long hash) {
-    if (tick != newest.tick) {
-      addRow(tick);
+  /**
+   * Adds a step of the running tick, with one of {@code inputHashes} for each input. Unlike the
+   * other methods, it may run on the thread that steps.
+   */
+  public void addStep(int slot, long tick, long hash, int[] inputHashes) {
+    int[] words = pending.words;
+    if (tick != pending.tick) {
+      pending.tick = tick;
+      System.arraycopy(newest.words, 0, words, 0, words.length);
     }
-    newest.words[offsets[slot] + TICK] = (int) tick;
-    newest.words[offsets[slot] + HASH] = (int) hash;
-    nextOffset = offsets[slot] + HEADER_WORD_COUNT;
+    int offset = offsets[slot];
+    words[offset + TICK] = (int) tick;
+    words[offset + HASH] = (int) hash;
+    int inputCount = offsets[slot + 1] - offset - HEADER_WORD_COUNT;
+    for (int input = 0; input < inputCount; input++) {
+      words[offset + HEADER_WORD_COUNT + input] = inputHashes[input];
+    }
   }
 
-  public void addInputHash(long hash) {
-    newest.words[nextOffset++] = (int) hash;
+  /** Makes the steps of the running tick part of the histories. */
+  public void finishTick() {
+    if (pending.tick > newest.tick) {
+      newest = pending;
+      rows.add(newest);
+      boolean isReusing = isOldestRowObsolete();
+      pending = isReusing ? rows.removeFirst() : new Row(newest.tick, newest.words.length);
+      isTruncated |= isReusing;
+    }
   }
 
   long getFirstTick() {
@@ -123,22 +141,12 @@ public final class HistoryLog {
     }
   }
 
-  private void addRow(long tick) {
-    boolean isReusing = isOldestRowObsolete();
-    Row row = isReusing ? rows.removeFirst() : new Row(tick, newest.words.length);
-    isTruncated |= isReusing;
-    row.tick = tick;
-    System.arraycopy(newest.words, 0, row.words, 0, row.words.length);
-    rows.add(row);
-    newest = row;
-  }
-
   private boolean isOldestRowObsolete() {
     if (!isMinCutTickKnown) {
       minCutTick = Arrays.stream(cutTicks).min().orElseThrow();
       isMinCutTickKnown = true;
     }
-    return rows.size() == maxRowCount || (rows.size() > 1 && rows.get(1).tick <= minCutTick);
+    return rows.size() > maxRowCount || (rows.size() > 1 && rows.get(1).tick <= minCutTick);
   }
 
   /** Returns the index of the newest row up to {@code tick}, or else 0. */

@@ -1,5 +1,8 @@
 package io.bumpless.worker.statistics;
 
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import io.bumpless.engine.Instance;
 import io.bumpless.model.ValueKind;
 import org.jspecify.annotations.Nullable;
@@ -11,27 +14,29 @@ import org.jspecify.annotations.Nullable;
 public final class FragmentStatistics {
   private record Member(ReplicaStatistics statistics, Instance instance, long revisionEpoch) {}
 
+  private record Measurement(int slot, ValueKind kind, long durationNs, long cpuNs) {}
+
+  private static final long NO_ROUTINE_STEP = -1;
+
   private final @Nullable Member[] members;
   private final StepTimes times;
 
-  /** Whether the replica must see its next step, whatever the outcome. */
-  private final boolean[] needsStep;
+  /** Up to this duration, a successful step without an alarm only adds to {@link #times}. */
+  private final long[] maxRoutineDurationsNs;
 
   private final boolean[] needsCpuTime;
 
   // Of the running tick. Its thread writes them, which need not be the worker's loop.
-  private final long[] durationsNs;
-  private final long[] cpuTimesNs;
-  private final boolean[] hasAlarm;
+  private final long[] routineDurationsNs;
+  private final List<Measurement> otherSteps = new ArrayList<>();
 
   public FragmentStatistics(int slotCount) {
     members = new Member[slotCount];
     times = new StepTimes(slotCount);
-    needsStep = new boolean[slotCount];
+    maxRoutineDurationsNs = new long[slotCount];
+    Arrays.fill(maxRoutineDurationsNs, Long.MAX_VALUE);
     needsCpuTime = new boolean[slotCount];
-    durationsNs = new long[slotCount];
-    cpuTimesNs = new long[slotCount];
-    hasAlarm = new boolean[slotCount];
+    routineDurationsNs = new long[slotCount];
   }
 
   /** Takes over the step times of a replica. A temporary one has no {@code statistics}. */
@@ -40,7 +45,7 @@ public final class FragmentStatistics {
     if (statistics != null) {
       members[slot] = new Member(statistics, instance, revisionEpoch);
       statistics.moveTimes(times, slot);
-      needsStep[slot] = statistics.needsStep(instance);
+      maxRoutineDurationsNs[slot] = statistics.getMaxRoutineDurationNs(instance);
     }
   }
 
@@ -49,24 +54,40 @@ public final class FragmentStatistics {
     return needsCpuTime[slot];
   }
 
-  public void setMeasurement(int slot, long durationNs, long cpuNs, boolean isAlarmRaised) {
-    durationsNs[slot] = durationNs;
-    cpuTimesNs[slot] = cpuNs;
-    hasAlarm[slot] = isAlarmRaised;
+  /**
+   * Adds the step of the running tick, whose output was of {@code kind}. Call it for every slot, on
+   * the thread that steps.
+   */
+  public void addStep(int slot, ValueKind kind, long durationNs, long cpuNs, boolean hasAlarm) {
+    boolean isRoutine =
+        kind == ValueKind.PRESENT && !hasAlarm && durationNs <= maxRoutineDurationsNs[slot];
+    routineDurationsNs[slot] = isRoutine ? durationNs : NO_ROUTINE_STEP;
+    if (!isRoutine && kind != ValueKind.ABSENT) {
+      otherSteps.add(new Measurement(slot, kind, durationNs, cpuNs));
+    }
   }
 
-  /** Records the measured step, whose output was of {@code kind}. Call it on the worker's loop. */
-  public void recordStep(int slot, long tick, ValueKind kind, long wcetNs) {
-    if (kind == ValueKind.PRESENT
-        && !needsStep[slot]
-        && !hasAlarm[slot]
-        && !ReplicaStatistics.isOverrun(durationsNs[slot], wcetNs)) {
-      times.addStep(slot, durationsNs[slot]);
-    } else if (members[slot] instanceof Member(var statistics, var instance, long revisionEpoch)) {
-      statistics.recordStep(
-          instance, revisionEpoch, tick, durationsNs[slot], cpuTimesNs[slot], kind);
-      needsStep[slot] = statistics.needsStep(instance);
-      needsCpuTime[slot] = statistics.needsCpuTime();
+  /** Records the steps that were added for {@code tick}. Call it on the worker's loop. */
+  public void recordTick(long tick) {
+    for (int slot = 0; slot < routineDurationsNs.length; slot++) {
+      if (routineDurationsNs[slot] != NO_ROUTINE_STEP) {
+        times.addStep(slot, routineDurationsNs[slot]);
+      }
+    }
+    for (int index = 0; index < otherSteps.size(); index++) {
+      recordOtherStep(otherSteps.get(index), tick);
+    }
+    otherSteps.clear();
+  }
+
+  private void recordOtherStep(Measurement step, long tick) {
+    Member member = members[step.slot()];
+    if (member != null) {
+      ReplicaStatistics replica = member.statistics();
+      replica.recordStep(
+          member.instance(), member.revisionEpoch(), tick, step.durationNs(), step.cpuNs(), step.kind());
+      maxRoutineDurationsNs[step.slot()] = replica.getMaxRoutineDurationNs(member.instance());
+      needsCpuTime[step.slot()] = replica.needsCpuTime();
     }
   }
 }

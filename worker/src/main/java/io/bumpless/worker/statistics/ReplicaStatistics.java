@@ -74,7 +74,7 @@ public final class ReplicaStatistics {
       switchInstance(instance, revisionEpoch);
     }
     times.addStep(timesSlot, durationNs);
-    if (isOverrun(durationNs, wcetNs)) {
+    if (durationNs > wcetNs + OVERRUN_TOLERANCE_NS) {
       recordOverrun(tick, durationNs, cpuNs);
     } else if (overrunScore > 0 && --overrunScore == 0 && isOverrunning) {
       endOverrun();
@@ -92,16 +92,14 @@ public final class ReplicaStatistics {
     return overrunScore > 0;
   }
 
-  static boolean isOverrun(long durationNs, long wcetNs) {
-    return durationNs > wcetNs + OVERRUN_TOLERANCE_NS;
-  }
-
   /**
-   * Returns false if {@link #recordStep} would only add its duration for a step of {@code next}
-   * that succeeds in time and raises no alarm.
+   * Returns the duration up to which {@link #recordStep} would only add the time of a step of
+   * {@code next} that succeeds and raises no alarm, or -1 if there is none.
    */
-  boolean needsStep(Instance next) {
-    return next != instance || overrunScore > 0 || totalFailureStartNs != Long.MAX_VALUE;
+  long getMaxRoutineDurationNs(Instance next) {
+    return next != instance || overrunScore > 0 || totalFailureStartNs != Long.MAX_VALUE
+        ? -1
+        : wcetNs + OVERRUN_TOLERANCE_NS;
   }
 
   /** Keeps the step times in {@code slot} of {@code target} from now on. */

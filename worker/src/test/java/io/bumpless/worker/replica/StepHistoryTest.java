@@ -82,6 +82,9 @@ class StepHistoryTest {
           addStep(log, slot, step);
           expectedSteps.get(slot).add(step);
         }
+      }
+      log.finishTick();
+      for (int slot = 0; slot < 2; slot++) {
         if (random.nextInt(20) == 0) {
           cutTicks[slot] = random.nextLong(cutTicks[slot], tick + 1);
           histories.get(slot).discardUpTo(cutTicks[slot]);
@@ -105,6 +108,7 @@ class StepHistoryTest {
     HistoryLog log = openLog(List.of(history), FIRST_TICK);
     for (int index = 0; index < stepCount; index++) {
       addStep(log, 0, createStep(index, intervalTicks));
+      log.finishTick();
     }
   }
 
@@ -117,8 +121,8 @@ class StepHistoryTest {
   }
 
   private static void addStep(HistoryLog log, int slot, Step step) {
-    log.addStep(slot, step.tick(), step.hash());
-    step.inputHashes().forEach(log::addInputHash);
+    int[] inputHashes = step.inputHashes().stream().mapToInt(hash -> hash).toArray();
+    log.addStep(slot, step.tick(), step.hash(), inputHashes);
   }
 
   private static Step createStep(int index, int intervalTicks) {

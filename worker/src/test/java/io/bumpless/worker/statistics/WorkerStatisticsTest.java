@@ -163,8 +163,9 @@ class WorkerStatisticsTest {
 
   private void recordSteps(FragmentStatistics fragment, int stepCount, long durationNs) {
     for (int index = 0; index < stepCount; index++) {
-      fragment.setMeasurement(1, durationNs, durationNs, false);
-      fragment.recordStep(1, tick++, ValueKind.PRESENT, WCET_NS);
+      fragment.addStep(0, ValueKind.ABSENT, 1, 1, false);
+      fragment.addStep(1, ValueKind.PRESENT, durationNs, durationNs, false);
+      fragment.recordTick(tick++);
     }
   }
 
