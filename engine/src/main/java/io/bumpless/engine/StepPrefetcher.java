@@ -24,7 +24,8 @@ public final class StepPrefetcher {
       sum += instances[index].touchFields() + states[index].getHistoryHash();
     }
     for (int index = firstIndex; index < endIndex; index++) {
-      sum += instances[index].getComponent().touchFields() + states[index].getTables().touchFields();
+      sum +=
+          instances[index].getComponent().touchFields() + states[index].getTables().touchFields();
     }
     for (int index = firstIndex; index < endIndex; index++) {
       sum += instances[index].getComponent().touchObject();

@@ -1,10 +1,8 @@
 package io.bumpless.benchmarks.state;
 
-import io.bumpless.engine.StepPrefetcher;
-import java.util.ArrayList;
-import java.util.stream.IntStream;
 import io.bumpless.components.probe.ProbeType;
 import io.bumpless.engine.Instance;
+import io.bumpless.engine.StepPrefetcher;
 import io.bumpless.engine.binding.StepContext;
 import io.bumpless.engine.loader.ClassScope;
 import io.bumpless.engine.loader.ComponentCode;
@@ -14,13 +12,14 @@ import io.bumpless.model.Value;
 import io.bumpless.model.ValueKind;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.openjdk.jmh.annotations.Benchmark;
 import org.openjdk.jmh.annotations.BenchmarkMode;
 import org.openjdk.jmh.annotations.Fork;

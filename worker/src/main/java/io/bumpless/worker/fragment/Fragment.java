@@ -294,7 +294,7 @@ public final class Fragment extends Job {
   private void writeDueSnapshots(long tick) {
     WorkerAssignment.CheckpointSchedule schedule = host.getPlan().checkpoints();
     if (tick == replicas[0].getPlan().getHaltTick()) {
-      getReplicas().forEach(Replica::writeHaltSnapshot);
+      getReplicas().forEach(replica -> replica.getHaltEvidence().writeSnapshot());
     } else if (tick == schedule.getLastTick(tick)) {
       for (Replica replica : replicas) {
         if (tick > replica.getPlan().cutTick()

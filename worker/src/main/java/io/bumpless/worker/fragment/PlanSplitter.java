@@ -118,7 +118,7 @@ final class PlanSplitter {
           piece = Piece.create(new ArrayList<>(), tick, plan.firstEpoch());
           pieces.add(piece);
         }
-        piece.revisions().add(replica.getRevision(plan.firstEpoch()));
+        piece.revisions().add(replica.getRevisions().getByEpoch(plan.firstEpoch()));
         wasRunning = state.isRunning();
         wasLagging = isLagging;
       }

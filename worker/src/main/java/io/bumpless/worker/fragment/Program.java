@@ -1,10 +1,10 @@
 package io.bumpless.worker.fragment;
 
-import io.bumpless.engine.StepPrefetcher;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.engine.Instance;
 import io.bumpless.engine.State;
+import io.bumpless.engine.StepPrefetcher;
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.Provenance;
 import io.bumpless.model.Value;

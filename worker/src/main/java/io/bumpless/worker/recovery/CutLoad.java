@@ -52,7 +52,7 @@ final class CutLoad extends StateLoad {
    */
   static boolean isLoadable(ReplicaServices services, Replica replica) {
     TransferMessage.Selector image = replica.getPlan().baseImage();
-    ReplicaRevision first = replica.getRevision(0);
+    ReplicaRevision first = replica.getRevisions().getByEpoch(0);
     if (image == null) {
       return first.getFailure() == null || first.getPlaceholder() != null;
     }
@@ -65,7 +65,10 @@ final class CutLoad extends StateLoad {
   @Override
   void handleInvalidImage(Replica target, String reason) {
     if (target.getPlan().startsFromSavedState()) {
-      target.getRevision(0).setFailure("cannot start from the saved state: " + reason);
+      target
+          .getRevisions()
+          .getByEpoch(0)
+          .setFailure("cannot start from the saved state: " + reason);
     } else {
       super.handleInvalidImage(target, reason);
     }
@@ -83,7 +86,7 @@ final class CutLoad extends StateLoad {
   }
 
   private void createInitialState(Replica replica) {
-    Instance placeholder = replica.getRevision(0).getPlaceholder();
+    Instance placeholder = replica.getRevisions().getByEpoch(0).getPlaceholder();
     if (placeholder != null) {
       services
           .environment()
@@ -94,7 +97,8 @@ final class CutLoad extends StateLoad {
               outcome -> continueInitialization(replica, outcome));
       return;
     }
-    ComponentDefinition definition = requireNonNull(replica.getRevision(0).getDefinition());
+    ComponentDefinition definition =
+        requireNonNull(replica.getRevisions().getByEpoch(0).getDefinition());
     Timing timing = services.epochs().getTiming();
     services
         .codeCache()
@@ -117,7 +121,7 @@ final class CutLoad extends StateLoad {
                   () -> advanceBuilder(builder),
                   next -> continueInitialization(replica, next));
       case Outcome.Failure<StateBuilder>(String reason) -> {
-        replica.getRevision(0).setFailure(reason);
+        replica.getRevisions().getByEpoch(0).setFailure(reason);
         cancel();
       }
     }

@@ -154,7 +154,7 @@ final class Recovery {
   private void handleCopyEnd(boolean isInstalled) {
     if (isInstalled) {
       services.countPath(RecoveryPath.COPIED_FROM_PEERS);
-      replicas.forEach(Replica::declareEarlierOutputsExpired);
+      replicas.forEach(replica -> replica.getOutputs().declareEarlierTicksExpired());
       end(true);
     } else if (!isEnded) {
       services.countPath(RecoveryPath.COPY_FAILED);

@@ -65,11 +65,11 @@ public final class RecoverySet {
       }
       if (replica.getReplayTick() == Replica.UNKNOWN_TICK) {
         unactivated.add(replica);
-      } else if (replica.getRemovalTick() <= replica.getPlan().cutTick()) {
+      } else if (replica.getRevisions().getRemovalTick() <= replica.getPlan().cutTick()) {
         replica.retire();
       } else if (mustRecompute(replica) || mustSaveRemovedState(replica)) {
         fromCut.add(replica);
-      } else if (replica.getRemovalTick() != Epoch.NOT_ACTIVATED) {
+      } else if (replica.getRevisions().getRemovalTick() != Epoch.NOT_ACTIVATED) {
         replica.retire();
       } else {
         fromPeers.add(replica);
@@ -174,7 +174,7 @@ public final class RecoverySet {
   }
 
   private boolean mustSaveRemovedState(Replica replica) {
-    return replica.getRemovalTick() != Epoch.NOT_ACTIVATED
+    return replica.getRevisions().getRemovalTick() != Epoch.NOT_ACTIVATED
         && services.savedStates().hasMissingVote(replica.getStreamId());
   }
 

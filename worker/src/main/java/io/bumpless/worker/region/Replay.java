@@ -93,7 +93,7 @@ final class Replay {
   private static boolean lacksReplayInput(@Nullable Replica producer) {
     return producer != null
         && !producer.getPlan().isExported()
-        && !producer.retainsOutput(producer.getReplayTick());
+        && !producer.getOutputs().containsTick(producer.getReplayTick());
   }
 
   private static List<Integer> listInputIds(@Nullable Replica replica) {
@@ -108,7 +108,7 @@ final class Replay {
   boolean covers(int streamId, long tick) {
     Replica temporary = replicas.get(streamId);
     return temporary != null
-        && (temporary.retainsOutput(tick)
+        && (temporary.getOutputs().containsTick(tick)
             || temporary.getNextTick() <= tick
             || temporary.getNextTick() == Replica.UNKNOWN_TICK);
   }
@@ -146,7 +146,7 @@ final class Replay {
     }
     replicas.forEach(
         (streamId, temporary) ->
-            temporary.passOutputsTo(requireNonNull(live.getReplicas().get(streamId))));
+            temporary.getOutputs().passTo(requireNonNull(live.getReplicas().get(streamId))));
     return true;
   }
 

@@ -172,7 +172,7 @@ public final class ReplicaSet implements StreamListener, LiveStates, ReplicaDire
     if (member != null && member.replica.hasStepped(tick)) {
       LOGGER.warn(
           "Replacing the state of {}, which differs from its peers' at tick={}",
-          requireNonNull(member.replica.getRevision(0).getDefinition()).name(),
+          requireNonNull(member.replica.getRevisions().getByEpoch(0).getDefinition()).name(),
           tick);
       services.countPath(RecoveryPath.DIVERGED);
       member.replica.markSuspect();
@@ -276,7 +276,7 @@ public final class ReplicaSet implements StreamListener, LiveStates, ReplicaDire
 
   private boolean isCovered(int streamId, long tick) {
     Member member = members.get(streamId);
-    return (member != null && member.replica.retainsOutput(tick))
+    return (member != null && member.replica.getOutputs().containsTick(tick))
         || replays.stream().anyMatch(replay -> replay.covers(streamId, tick));
   }
 

@@ -153,12 +153,12 @@ public final class StatusBuilder {
       histories.add(
           replica.getHistory().createReport(replica.getStreamId(), comparedTick, comparedTick));
     } else if (region.isPlanApplied() && replica.getPlan().halt() != null) {
-      Optional.ofNullable(replica.reportHaltedHistory()).ifPresent(histories::add);
+      Optional.ofNullable(replica.getHaltEvidence().createReport()).ifPresent(histories::add);
     }
   }
 
   private void addLoadFailures(Replica replica) {
-    for (ReplicaRevision revision : replica.getRevisions()) {
+    for (ReplicaRevision revision : replica.getRevisions().getAll()) {
       String reason = revision.getLoadFailure();
       if (reason != null
           && revision.getPlaceholder() == null

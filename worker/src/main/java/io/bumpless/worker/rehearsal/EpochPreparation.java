@@ -87,7 +87,7 @@ final class EpochPreparation {
     plan.revisedIds.forEachInt(
         streamId -> {
           Replica replica = replicas.findReplica(streamId);
-          if (replica != null && replica.getHandoff() != null) {
+          if (replica != null && replica.getRevisions().getHandoff() != null) {
             replicas.runBetweenTicks(streamId, () -> handleReplicaChange(replica));
           }
         });

@@ -45,7 +45,7 @@ final class ReplicaRehearsal {
     this.task = task;
     this.sources = sources;
     this.firstTick = firstTick;
-    ReplicaRevision revision = replica.getRevision(task.revisionEpoch());
+    ReplicaRevision revision = replica.getRevisions().getByEpoch(task.revisionEpoch());
     wcetUs = requireNonNull(revision.getDefinition()).wcetUs();
     boolean isCheck =
         task.kind() == RehearsalTask.Kind.DOWNSTREAM || task.kind() == RehearsalTask.Kind.DELAYED;
@@ -54,7 +54,7 @@ final class ReplicaRehearsal {
       rehearsal = null;
       return;
     }
-    ReplicaRevision current = requireNonNull(replica.getCurrentRevision());
+    ReplicaRevision current = requireNonNull(replica.getRevisions().getCurrent());
     // The code of a revision that a resolution has failed is never run again.
     boolean isComparable =
         task.kind() == RehearsalTask.Kind.EDITED
@@ -70,8 +70,8 @@ final class ReplicaRehearsal {
 
   /** Returns true if {@code replica} is far enough to run {@code task}, or to skip it. */
   static boolean isReady(RehearsalTask task, Replica replica) {
-    ReplicaRevision revision = replica.getRevision(task.revisionEpoch());
-    ReplicaRevision current = replica.getCurrentRevision();
+    ReplicaRevision revision = replica.getRevisions().getByEpoch(task.revisionEpoch());
+    ReplicaRevision current = replica.getRevisions().getCurrent();
     return switch (task.kind()) {
       case EDITED, INTERMEDIATE -> RevisionTracker.isPrepared(replica, revision);
       // One that cannot load, or has yet to reach an earlier change, is skipped.
@@ -79,7 +79,8 @@ final class ReplicaRehearsal {
           RevisionTracker.isPrepared(replica, revision)
               || revision.getFailure() != null
               || (current != null
-                  && current.getEpoch() < replica.getRevision(task.epoch() - 1).getEpoch());
+                  && current.getEpoch()
+                      < replica.getRevisions().getByEpoch(task.epoch() - 1).getEpoch());
       case DELAYED ->
           replica.getReplicaState() == ReplicaState.LIVE
               && replica.getNextTick() != Replica.UNKNOWN_TICK

@@ -30,9 +30,10 @@ final class RevisionTracker {
 
   /** Returns true if {@code revision} could step as soon as it is activated. */
   static boolean isPrepared(Replica replica, ReplicaRevision revision) {
-    return revision.equals(replica.getCurrentRevision())
+    return revision.equals(replica.getRevisions().getCurrent())
         ? revision.getInstance() != null && revision.getFailure() == null
-        : revision.equals(replica.getNewestRevision()) && replica.isNewestRevisionPrepared();
+        : revision.equals(replica.getRevisions().getNewest())
+            && replica.getRevisions().isNewestPrepared();
   }
 
   /**
@@ -43,8 +44,8 @@ final class RevisionTracker {
    */
   boolean updateRevision(Replica replica, boolean isRehearsed) {
     int streamId = replica.getStreamId();
-    ReplicaRevision revision = replica.getRevision(epoch);
-    StateHandoff handoff = replica.getHandoff();
+    ReplicaRevision revision = replica.getRevisions().getByEpoch(epoch);
+    StateHandoff handoff = replica.getRevisions().getHandoff();
     boolean hasHandoff = handoff != null && handoff.getSuccessor().equals(revision);
     migrationsByStream.compute(
         streamId, (_, _) -> hasHandoff ? requireNonNull(handoff).getProgress(streamId) : null);
@@ -90,7 +91,7 @@ final class RevisionTracker {
   /** Returns why a new component cannot run on the saved state that it has loaded, or null. */
   private static @Nullable String findFormatMismatch(Replica replica) {
     State state = replica.getState();
-    Instance instance = replica.getNewestRevision().getInstance();
+    Instance instance = replica.getRevisions().getNewest().getInstance();
     if (replica.getPlan().revisions().size() > 1
         || replica.getNextTick() != Replica.UNKNOWN_TICK
         || state == null

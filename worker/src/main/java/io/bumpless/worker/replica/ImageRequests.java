@@ -40,7 +40,7 @@ public final class ImageRequests {
     } else {
       requests = Stream.concat(requests.stream(), Stream.of(new Request(tick, onImage))).toList();
       firstTick = Math.min(firstTick, tick);
-      replica.observeTicks();
+      replica.observeTicksIfNeeded();
     }
   }
 

@@ -47,7 +47,7 @@ public final class OutputLog {
     updateKeptTick();
     frames.restartAt(firstTick);
     publication = hub.publish(replicas.stream().mapToInt(Replica::getStreamId).toArray(), frames);
-    replicas.forEach(replica -> replica.addOutputLog(this));
+    replicas.forEach(replica -> replica.getOutputs().addLog(this));
   }
 
   public void publishFrame(Frame frame) {
@@ -72,7 +72,7 @@ public final class OutputLog {
   void passTo(Replica replica) {
     finish();
     replicas.replaceAll(old -> old.getStreamId() == replica.getStreamId() ? replica : old);
-    replica.addOutputLog(this);
+    replica.getOutputs().addLog(this);
   }
 
   /** The outputs of the other replicas stay, because their consumers may still ask for them. */

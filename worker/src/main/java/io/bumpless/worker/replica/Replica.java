@@ -2,92 +2,59 @@ package io.bumpless.worker.replica;
 
 import static java.util.Objects.requireNonNull;
 
-import io.bumpless.engine.Instance;
 import io.bumpless.engine.State;
 import io.bumpless.protocol.Epoch;
-import io.bumpless.protocol.ReplicaHistory;
 import io.bumpless.protocol.SavedStateId;
 import io.bumpless.protocol.WorkerAssignment;
 import io.bumpless.worker.snapshot.LiveImage;
 import io.bumpless.worker.snapshot.SnapshotImage;
 import io.bumpless.worker.statistics.ReplicaStatistics;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One component on one worker: its state, its revisions and its next tick. Fragments step it.
- *
- * <p>A swap is local. After the last tick of its old revision the replica is tranquil: no
- * unfinished cycle depends on that revision. It hands the state to the next one and goes on,
- * whichever tick its neighbours are at.
+ * One component on one worker: its state, and the life cycle of that state. Fragments step it
+ * without visiting this object.
  */
 public final class Replica {
   /** The next tick of a replica that does not know yet where it will start. */
   public static final long UNKNOWN_TICK = Epoch.NOT_ACTIVATED;
 
-  /** A suspect replica without any output for this long gets a new instance instead of a check. */
-  private static final long MAX_IDLE_SUSPICION_US = 30_000_000;
-
   private static final long MIN_REPORTED_STATE_BYTES = 1 << 20;
+
+  final TickPosition position = new TickPosition();
+  final Suspicion suspicion = new Suspicion();
 
   private final ReplicaServices services;
   private final @Nullable ReplicaStatistics statistics;
+  private final RevisionChain revisions;
+  private final ReplicaOutputs outputs;
+  private final HaltEvidence haltEvidence;
   private final ImageRequests imageRequests = new ImageRequests(this);
   private final StepHistory history = new StepHistory();
-  private final List<OutputLog> outputLogs = new ArrayList<>(2);
   private WorkerAssignment.ComponentPlan plan;
-  private List<ReplicaRevision> revisions = List.of();
   private Runnable onChange = () -> {};
   private ReplicaState replicaState = ReplicaState.EMPTY;
 
-  /** The cursor of the fragment that steps this replica, or has stepped it last. */
-  private @Nullable TickCursor cursor;
-
-  private int cursorSlot;
-
-  /** The next tick while there is no {@link #cursor}. */
-  private long ownNextTick = UNKNOWN_TICK;
+  /** The state that follows the running tick, if its outputs were withdrawn. */
+  private ReplicaState abandonedState = ReplicaState.DIVERGED;
 
   /** False for a temporary replica, and for one that has left this worker. */
   private boolean isAssigned;
 
+  /** The state after the tick before the next one. */
+  private @Nullable State state;
+
   /** The first tick stepped since the state was loaded. */
   private long startTick;
 
-  /** The state that follows the running tick, if its outputs were withdrawn. */
-  private ReplicaState abandonedState = ReplicaState.DIVERGED;
+  /** The tick for whose step the current state was last migrated, or 0. */
+  private long migrationTick;
 
   /** Whether peers have failed to supply a state, and the cut's snapshot was missing. */
   private boolean isAwaitingCut;
 
   /** The cut at which no copy from its peers was confirmed, or -1. */
   private long unconfirmedCopyCutTick = -1;
-
-  /** The state after the tick before the next one. */
-  private @Nullable State state;
-
-  /** The tick for whose step the current state was last migrated, or 0. */
-  private long migrationTick;
-
-  /**
-   * The tick of the first live output after the last divergence: {@link Long#MAX_VALUE} until there
-   * is one, and 0 without a divergence.
-   */
-  private long suspicionEndTick;
-
-  private long divergenceTick;
-
-  /** The tick of the snapshot that a dispute has taken of the current state, or 0. */
-  private long haltSnapshotTick;
-
-  /** This worker has computed no tick from this one on, also not before its restart. */
-  private long firstUncomputedTick;
-
-  /** The revision that owns the state. */
-  private @Nullable ReplicaRevision current;
-
-  private @Nullable StateHandoff handoff;
 
   /** A temporary replica has no {@code statistics}. */
   public Replica(
@@ -97,9 +64,12 @@ public final class Replica {
     this.statistics = statistics;
     this.plan = plan;
     this.services = services;
-    firstUncomputedTick =
-        services.epochs().getTiming().getTickAt(services.environment().clock().getUnixUs()) + 1;
+    revisions = new RevisionChain(this, services);
+    outputs = new ReplicaOutputs(this, services.outputLogs());
+    haltEvidence = new HaltEvidence(this, services.writer());
     isAssigned = statistics != null;
+    position.recordComputedTicks(
+        services.epochs().getTiming().getTickAt(services.environment().clock().getUnixUs()) + 1);
     addToWatchList();
   }
 
@@ -117,61 +87,30 @@ public final class Replica {
     if (newPlan.halt() != null) {
       addToWatchList();
     }
-    List<ReplicaRevision> planned = new ArrayList<>(newPlan.revisions().size());
-    for (WorkerAssignment.Revision revision : newPlan.revisions()) {
-      ReplicaRevision known = revisions.isEmpty() ? null : getRevision(revision.epoch());
-      planned.add(
-          known != null && known.getEpoch() == revision.epoch()
-              ? known
-              : new ReplicaRevision(this, revision));
-    }
-    if (!revisions.isEmpty() && !revisions.contains(planned.getLast())) {
-      revisions.forEach(ReplicaRevision::retryFailedLoad);
-    }
-    revisions = planned;
-    if (current != null && !revisions.contains(current)) {
+    if (!revisions.applyPlans(newPlan.revisions())) {
       discardState(ReplicaState.EMPTY);
-    } else if (handoff != null && !revisions.contains(handoff.getSuccessor())) {
-      cancelHandoff();
     }
     return replicaState != ReplicaState.LOADING
         || isFirstRevisionKept
-        || (getNextTick() != UNKNOWN_TICK
-            && getNextTick() > getActivationTick(revisions.getFirst()));
+        || (getNextTick() != UNKNOWN_TICK && getNextTick() > revisions.getFirstTick());
   }
 
   /** Starts whatever background work the revisions need next. */
   public void prepareRevisions() {
     startIfActivated();
     endIdleSuspicion();
-    if (state != null && getNextTick() != UNKNOWN_TICK && getNextTick() >= getRemovalTick()) {
-      saveRestorePoint(revisions.getLast());
+    if (state != null
+        && getNextTick() != UNKNOWN_TICK
+        && getNextTick() >= revisions.getRemovalTick()) {
+      saveRestorePoint(revisions.getNewest());
       retire();
     }
-    for (int index = 0; index < revisions.size(); index++) {
-      long endTick =
-          index + 1 < revisions.size() ? getActivationTick(revisions.get(index + 1)) : UNKNOWN_TICK;
-      if (getNextTick() == UNKNOWN_TICK || getNextTick() <= endTick) {
-        revisions.get(index).loadCode(services);
-        continue;
-      }
-      revisions.get(index).unloadCode();
-      // A loaded state belongs to the revision that computed it, which this worker may learn of
-      // only afterwards.
-      if (current == revisions.get(index)) {
-        cancelHandoff();
-        current = revisions.get(index + 1);
-        addToWatchList();
-      }
+    if (revisions.updateCode(getNextTick())) {
+      addToWatchList();
     }
-    int nextIndex = revisions.indexOf(current) + 1;
-    if (state != null
-        && handoff == null
-        && nextIndex < revisions.size()
-        && revisions.get(nextIndex).getInstance() != null) {
-      handoff =
-          new StateHandoff(state, revisions.get(nextIndex), services.pacer(), this::reportChange);
-      observeTicks();
+    if (state != null) {
+      revisions.prepareHandoff(state);
+      observeTicksIfNeeded();
     }
   }
 
@@ -184,41 +123,98 @@ public final class Replica {
     if (state == null || isStepping() || getNextTick() != tick || revision.getInstance() == null) {
       return false;
     }
-    if (handoff != null && handoff.getSuccessor() == revision && handoff.isPrepared()) {
+    if (revisions.isHandoffPrepared(revision)) {
       saveRestorePoint(revision);
       State previous = state;
-      state = handoff.finish();
+      state = revisions.finishHandoff();
       migrationTick = state.equals(previous) ? migrationTick : tick;
-      handoff = null;
-      current = revision;
       reportChange();
     }
-    return current == revision;
+    return revisions.getCurrent() == revision;
+  }
+
+  /** Gives up any state for one whose next step is that of {@code tick}. */
+  public void startLoading(long tick) {
+    if (replicaState != ReplicaState.DIVERGED) {
+      discardState(ReplicaState.EMPTY);
+    }
+    setReplicaState(ReplicaState.LOADING);
+    position.setNextTick(tick);
+  }
+
+  /**
+   * Takes over the state that was being loaded. One that waits for its activation is behind
+   * nothing.
+   */
+  public void installState(State newState) {
+    setReplicaState(getNextTick() == UNKNOWN_TICK ? ReplicaState.LIVE : ReplicaState.CATCHING_UP);
+    state = newState;
+    migrationTick = 0;
+    isAwaitingCut = false;
+    revisions.handleNewState();
+    startTick = getNextTick() == UNKNOWN_TICK ? 0 : getNextTick();
+    if (startTick != 0) {
+      history.startAfter(startTick - 1, newState.getHistoryHash());
+      position.recordComputedTicks(startTick);
+    }
+    prepareRevisions();
+  }
+
+  /**
+   * Withdraws every output that was computed from the state, and frees it. In the middle of a tick,
+   * the fragment frees it afterwards instead of publishing.
+   */
+  public void discardState(ReplicaState next) {
+    outputs.closeLogs();
+    imageRequests.refuseAll();
+    history.clear();
+    haltEvidence.clear();
+    if (isStepping()) {
+      abandonedState = next;
+    } else {
+      freeState(next);
+      position.setNextTick(UNKNOWN_TICK);
+    }
+  }
+
+  /** Discards the state, which differs from its peers'. */
+  public void markDiverged() {
+    requireNonNull(revisions.getCurrent()).handleDivergence(services);
+    discardState(ReplicaState.DIVERGED);
+  }
+
+  /** Frees the state of a replica that has left this worker. It must be between ticks. */
+  public void release() {
+    isAssigned = false;
+    outputs.leaveLogs();
+    discardState(ReplicaState.RETIRED);
+  }
+
+  /** Stops at the removal tick. */
+  public void retire() {
+    freeState(ReplicaState.RETIRED);
+    position.setNextTick(revisions.getRemovalTick());
+    outputs.declareEarlierTicksExpired();
   }
 
   /** Records that this replica's own output or snapshot has differed from its peers'. */
   public void markSuspect() {
-    suspicionEndTick = Long.MAX_VALUE;
-    divergenceTick = getNextTick();
-    observeTicks();
+    suspicion.recordDivergence(getNextTick());
+    observeTicksIfNeeded();
     addToWatchList();
   }
 
-  /** Records a live output at {@code tick} that is not absent. */
-  void recordLiveOutput(long tick) {
-    suspicionEndTick = Math.min(suspicionEndTick, tick);
-  }
-
-  /**
-   * Returns true from a divergence until a cut covers a later output. The peers' state repairs no
-   * fault outside the state, and only a cut shows that a quorum has compared that output.
-   */
+  /** Returns true during a {@link Suspicion}. */
   public boolean isSuspect() {
-    return plan.cutTick() < suspicionEndTick;
+    return suspicion.isActive(plan.cutTick());
   }
 
   public void awaitCut() {
     isAwaitingCut = true;
+  }
+
+  public boolean isAwaitingCut() {
+    return isAwaitingCut;
   }
 
   public void recordUnconfirmedCopy() {
@@ -232,153 +228,97 @@ public final class Replica {
     return state != null && unconfirmedCopyCutTick == plan.cutTick();
   }
 
-  public boolean isAwaitingCut() {
-    return isAwaitingCut;
+  /** Returns an image of the current state. */
+  public SnapshotImage openImage() {
+    return new LiveImage(getStreamId(), getNextTick() - 1, requireNonNull(state).openSnapshot());
+  }
+
+  public void reportChange() {
+    addToWatchList();
+    onChange.run();
+  }
+
+  public long getNextTick() {
+    return position.getNextTick();
+  }
+
+  /**
+   * Returns the first tick of a replay from the cut, or {@link #UNKNOWN_TICK} before the component
+   * is activated.
+   */
+  public long getReplayTick() {
+    return Math.max(plan.cutTick() + 1, revisions.getFirstTick());
+  }
+
+  /** This worker has computed no tick from this one on, also not before its restart. */
+  public long getFirstUncomputedTick() {
+    return position.getFirstUncomputedTick();
+  }
+
+  /** Returns true in the middle of a tick. Nothing else may use the state meanwhile. */
+  public boolean isStepping() {
+    return position.isStepping();
+  }
+
+  /** Returns true if the current state follows from this replica's own step of {@code tick}. */
+  public boolean hasStepped(long tick) {
+    return state != null && tick >= startTick && tick < getNextTick();
+  }
+
+  /** Returns true if the state from before the activation of {@code epoch} is gone. */
+  public boolean hasPassedActivation(long epoch) {
+    ReplicaRevision current = revisions.getCurrent();
+    return replicaState == ReplicaState.RETIRED || (current != null && current.getEpoch() >= epoch);
+  }
+
+  /** Returns true if the manager must be told the size of the state. */
+  public boolean hasReportedSize() {
+    return state != null && (state.getSizeBytes() >= MIN_REPORTED_STATE_BYTES || state.hasGrown());
+  }
+
+  /** Returns true if the state lacks the current revision's format, after a failed migration. */
+  public boolean hasUnmigratedState() {
+    return state != null && !revisions.canRunOn(state);
+  }
+
+  public int getStreamId() {
+    return plan.streamId();
+  }
+
+  public WorkerAssignment.ComponentPlan getPlan() {
+    return plan;
+  }
+
+  public ReplicaState getReplicaState() {
+    return replicaState;
+  }
+
+  public @Nullable State getState() {
+    return state;
+  }
+
+  public RevisionChain getRevisions() {
+    return revisions;
+  }
+
+  public ReplicaOutputs getOutputs() {
+    return outputs;
   }
 
   public StepHistory getHistory() {
     return history;
   }
 
-  public long getFirstUncomputedTick() {
-    return Math.max(firstUncomputedTick, cursor == null ? 0 : cursor.getSteppedEndTick());
+  public HaltEvidence getHaltEvidence() {
+    return haltEvidence;
   }
 
-  /**
-   * Writes the state after the halt tick, if the dispute needs it. A candidate from before a
-   * restart stays.
-   */
-  public void writeHaltSnapshot() {
-    WorkerAssignment.Halt halt = requireNonNull(plan.halt());
-    if (halt.needsSnapshot()
-        && !(halt.tick() == halt.candidateTick()
-            && services.writer().hasSnapshot(getStreamId(), halt.tick()))) {
-      services.writer().write(openImage());
-      haltSnapshotTick = halt.tick();
-    }
+  public @Nullable ReplicaStatistics getStatistics() {
+    return statistics;
   }
 
-  /**
-   * Returns what a dispute needs of a replica with a {@link WorkerAssignment.Halt}, or null until
-   * that is known.
-   */
-  public @Nullable ReplicaHistory reportHaltedHistory() {
-    WorkerAssignment.Halt halt = requireNonNull(plan.halt());
-    long lastTick = getNextTick() == UNKNOWN_TICK ? 0 : getNextTick() - 1;
-    if (!halt.needsSnapshot() && halt.firstReportedTick() != 0) {
-      return history.createReport(getStreamId(), halt.firstReportedTick(), lastTick);
-    }
-    if (!halt.needsSnapshot() || (state != null && lastTick > halt.tick())) {
-      return new ReplicaHistory(getStreamId(), List.of(), 0, null, lastTick);
-    }
-    boolean isComplete =
-        replicaState == ReplicaState.RETIRED
-            || (haltSnapshotTick == halt.tick()
-                && !services.writer().isPending(getStreamId(), halt.tick()));
-    return isComplete
-        ? history.createReport(getStreamId(), halt.firstReportedTick(), halt.tick())
-        : null;
-  }
-
-  /** Gives up any state for one whose next step is that of {@code tick}. */
-  public void startLoading(long tick) {
-    if (replicaState != ReplicaState.DIVERGED) {
-      discardState(ReplicaState.EMPTY);
-    }
-    setReplicaState(ReplicaState.LOADING);
-    setNextTick(tick);
-  }
-
-  /**
-   * Takes over the state that was being loaded. One that waits for its activation is behind
-   * nothing.
-   */
-  public void installState(State newState) {
-    setReplicaState(getNextTick() == UNKNOWN_TICK ? ReplicaState.LIVE : ReplicaState.CATCHING_UP);
-    state = newState;
-    migrationTick = 0;
-    isAwaitingCut = false;
-    current = revisions.getFirst();
-    startTick = getNextTick() == UNKNOWN_TICK ? 0 : getNextTick();
-    if (startTick != 0) {
-      history.startAfter(startTick - 1, newState.getHistoryHash());
-      firstUncomputedTick = Math.max(firstUncomputedTick, startTick);
-    }
-    prepareRevisions();
-  }
-
-  /**
-   * Withdraws every output that was computed from the state, and frees it. In the middle of a tick,
-   * the fragment frees it afterwards instead of publishing.
-   */
-  public void discardState(ReplicaState next) {
-    outputLogs.forEach(OutputLog::close);
-    outputLogs.clear();
-    imageRequests.refuseAll();
-    history.clear();
-    haltSnapshotTick = 0;
-    if (isStepping()) {
-      abandonedState = next;
-    } else {
-      freeState(next);
-      setNextTick(UNKNOWN_TICK);
-    }
-  }
-
-  /** Discards the state, which differs from its peers'. */
-  public void markDiverged() {
-    requireNonNull(current).handleDivergence(services);
-    discardState(ReplicaState.DIVERGED);
-  }
-
-  /** Frees the state of a replica that has left this worker. It must be between ticks. */
-  public void release() {
-    isAssigned = false;
-    outputLogs.forEach(log -> log.removeReplica(this));
-    outputLogs.clear();
-    discardState(ReplicaState.RETIRED);
-  }
-
-  /**
-   * Leaves the outputs of this temporary replica to {@code original}, so that no consumer needs the
-   * same replay again.
-   */
-  public void passOutputsTo(Replica original) {
-    outputLogs.forEach(log -> log.passTo(original));
-    outputLogs.clear();
-  }
-
-  /** Ends a tick whose outputs must not be published. */
-  void abandonTick() {
-    discardState(abandonedState);
-  }
-
-  /** Stops at the removal tick. */
-  public void retire() {
-    freeState(ReplicaState.RETIRED);
-    setNextTick(getRemovalTick());
-    declareEarlierOutputsExpired();
-  }
-
-  /**
-   * A consumer that lacks earlier outputs learns that it must ask for a replay, also before this
-   * replica steps again.
-   */
-  public void declareEarlierOutputsExpired() {
-    services.outputLogs().openLog(List.of(this), getNextTick(), true).finish();
-  }
-
-  /**
-   * A shared log also closes because of its other replicas. Without any log up to the next tick, a
-   * consumer would wait for ticks that this replica has already stepped.
-   */
-  void declareLostOutputsExpired() {
-    if (state != null
-        && getNextTick() != UNKNOWN_TICK
-        && getNextTick() > getReplayTick()
-        && outputLogs.stream().noneMatch(log -> log.reachesTick(getNextTick()))) {
-      declareEarlierOutputsExpired();
-    }
+  public ImageRequests getImageRequests() {
+    return imageRequests;
   }
 
   void setReplicaState(ReplicaState next) {
@@ -398,122 +338,6 @@ public final class Replica {
     return tick == getNextTick() - 1 && migrationTick != getNextTick();
   }
 
-  /** Returns an image of the current state. */
-  public SnapshotImage openImage() {
-    return new LiveImage(getStreamId(), getNextTick() - 1, requireNonNull(state).openSnapshot());
-  }
-
-  /** Returns the revision in force in {@code epoch}, or else the first. */
-  public ReplicaRevision getRevision(long epoch) {
-    int index = revisions.size() - 1;
-    while (index > 0 && revisions.get(index).getEpoch() > epoch) {
-      index--;
-    }
-    return revisions.get(index);
-  }
-
-  public List<ReplicaRevision> getRevisions() {
-    return revisions;
-  }
-
-  public ReplicaRevision getNewestRevision() {
-    return revisions.getLast();
-  }
-
-  /** Returns true if the newest revision could step as soon as it is activated. */
-  public boolean isNewestRevisionPrepared() {
-    ReplicaRevision newest = revisions.getLast();
-    return newest.getInstance() != null
-        && newest.getFailure() == null
-        && (newest == current
-            || (handoff != null && handoff.getSuccessor() == newest && handoff.isPrepared()));
-  }
-
-  /**
-   * Returns the first tick of a replay from the cut, or {@link #UNKNOWN_TICK} before the component
-   * is activated.
-   */
-  public long getReplayTick() {
-    return Math.max(plan.cutTick() + 1, getActivationTick(revisions.getFirst()));
-  }
-
-  /** Returns the tick at which the component is removed, or {@link Epoch#NOT_ACTIVATED}. */
-  public long getRemovalTick() {
-    ReplicaRevision newest = revisions.getLast();
-    return newest.getDefinition() == null ? getActivationTick(newest) : Epoch.NOT_ACTIVATED;
-  }
-
-  public int getStreamId() {
-    return plan.streamId();
-  }
-
-  public WorkerAssignment.ComponentPlan getPlan() {
-    return plan;
-  }
-
-  public ReplicaState getReplicaState() {
-    return replicaState;
-  }
-
-  public long getNextTick() {
-    return cursor == null ? ownNextTick : cursor.getNextTick();
-  }
-
-  /** Returns true if the current state follows from this replica's own step of {@code tick}. */
-  public boolean hasStepped(long tick) {
-    return state != null && tick >= startTick && tick < getNextTick();
-  }
-
-  /** Returns true if the state from before the activation of {@code epoch} is gone. */
-  public boolean hasPassedActivation(long epoch) {
-    return replicaState == ReplicaState.RETIRED || (current != null && current.getEpoch() >= epoch);
-  }
-
-  public boolean retainsOutput(long tick) {
-    return outputLogs.stream().anyMatch(log -> log.contains(tick));
-  }
-
-  /** Returns true in the middle of a tick. Nothing else may use the state meanwhile. */
-  public boolean isStepping() {
-    return cursor != null && cursor.isStepping();
-  }
-
-  public @Nullable State getState() {
-    return state;
-  }
-
-  public @Nullable ReplicaRevision getCurrentRevision() {
-    return current;
-  }
-
-  public @Nullable StateHandoff getHandoff() {
-    return handoff;
-  }
-
-  public @Nullable ReplicaStatistics getStatistics() {
-    return statistics;
-  }
-
-  public ImageRequests getImageRequests() {
-    return imageRequests;
-  }
-
-  /** Returns true if the manager must be told the size of the state. */
-  public boolean hasReportedSize() {
-    return state != null && (state.getSizeBytes() >= MIN_REPORTED_STATE_BYTES || state.hasGrown());
-  }
-
-  /** Returns true if the state lacks the current revision's format, after a failed migration. */
-  public boolean hasUnmigratedState() {
-    Instance instance = current == null ? null : current.getInstance();
-    return state != null && instance != null && !instance.canRunOn(state);
-  }
-
-  public void reportChange() {
-    addToWatchList();
-    onChange.run();
-  }
-
   /**
    * Returns true if a status says nothing about this replica, except through its cursor. Its steps
    * cannot change that, and whatever else can must call {@link #addToWatchList}.
@@ -522,14 +346,11 @@ public final class Replica {
     if (!isAssigned) {
       return replicaState == ReplicaState.RETIRED;
     }
-    if (plan.halt() != null
-        || isSuspect()
-        || revisions.stream().anyMatch(revision -> revision.getLoadFailure() != null)) {
+    if (plan.halt() != null || isSuspect() || revisions.hasLoadFailure()) {
       return false;
     }
     return replicaState == ReplicaState.RETIRED
-        || (cursor != null
-            && cursor.isReportingProgress()
+        || (position.isReportedByCursor()
             && !hasUnmigratedState()
             && !hasReportedSize()
             && !requireNonNull(state).isGrowable());
@@ -539,43 +360,27 @@ public final class Replica {
     return isAssigned && plan.halt() == null;
   }
 
-  void joinCursor(TickCursor newCursor, int slot) {
-    leaveCursor();
-    cursor = newCursor;
-    cursorSlot = slot;
-    if (isTickObserver()) {
-      observeTicks();
-    }
-  }
-
-  boolean hasCursor(TickCursor expected) {
-    return cursor == expected;
-  }
-
-  /** Returns true if this replica has work after each tick. */
-  boolean isTickObserver() {
-    return handoff != null
+  /** Makes the cursor call {@link #handleTickEnd} after the next tick, if that has any work. */
+  void observeTicksIfNeeded() {
+    if (revisions.getHandoff() != null
         || imageRequests.getFirstTick() != Long.MAX_VALUE
-        || suspicionEndTick == Long.MAX_VALUE;
-  }
-
-  /** Makes the cursor call {@link #handleTickEnd}, for as long as this is a tick observer. */
-  void observeTicks() {
-    if (cursor != null) {
-      cursor.addObserver(cursorSlot);
+        || suspicion.isAwaitingOutput()) {
+      position.observeTicks();
     }
   }
 
   void handleTickEnd() {
     imageRequests.serveDueRequests(getNextTick() - 1);
+    StateHandoff handoff = revisions.getHandoff();
     if (handoff != null) {
       handoff.catchUp();
     }
+    observeTicksIfNeeded();
   }
 
-  void addOutputLog(OutputLog log) {
-    outputLogs.removeIf(OutputLog::isClosed);
-    outputLogs.add(log);
+  /** Ends a tick whose outputs must not be published. */
+  void abandonTick() {
+    discardState(abandonedState);
   }
 
   /**
@@ -583,12 +388,11 @@ public final class Replica {
    * after a restart.
    */
   private void endIdleSuspicion() {
-    if (suspicionEndTick == Long.MAX_VALUE
-        && current != null
-        && plan.cutTick() - divergenceTick
-            > services.epochs().getTiming().countTicks(MAX_IDLE_SUSPICION_US)) {
+    ReplicaRevision current = revisions.getCurrent();
+    if (current != null
+        && suspicion.hasWaitedTooLong(plan.cutTick(), services.epochs().getTiming())) {
       current.replaceInstance(services);
-      suspicionEndTick = getNextTick();
+      suspicion.recordOutput(getNextTick());
     }
   }
 
@@ -596,28 +400,10 @@ public final class Replica {
     services.watchList().addReplica(this);
   }
 
-  private void setNextTick(long tick) {
-    leaveCursor();
-    ownNextTick = tick;
-  }
-
-  private void leaveCursor() {
-    if (cursor != null) {
-      ownNextTick = cursor.getNextTick();
-      firstUncomputedTick = getFirstUncomputedTick();
-      cursor.close();
-      cursor = null;
-    }
-  }
-
   private void startIfActivated() {
     if (state != null && getNextTick() == UNKNOWN_TICK) {
-      setNextTick(getActivationTick(revisions.getFirst()));
+      position.setNextTick(revisions.getFirstTick());
     }
-  }
-
-  private long getActivationTick(ReplicaRevision revision) {
-    return services.epochs().getActivationTick(revision.getEpoch());
   }
 
   private void saveRestorePoint(ReplicaRevision successor) {
@@ -630,22 +416,14 @@ public final class Replica {
 
   private void freeState(ReplicaState next) {
     setReplicaState(next);
-    leaveCursor();
+    position.leaveCursor();
     abandonedState = ReplicaState.DIVERGED;
-    cancelHandoff();
+    revisions.handleFreedState();
     imageRequests.refuseAll();
     if (state != null) {
       state.close();
     }
     state = null;
-    current = null;
     reportChange();
-  }
-
-  private void cancelHandoff() {
-    if (handoff != null) {
-      handoff.cancel();
-      handoff = null;
-    }
   }
 }

@@ -28,7 +28,8 @@ public final class TickCursor {
     this.nextTick = nextTick;
     this.isLive = isLive;
     for (int slot = 0; slot < replicas.size(); slot++) {
-      replicas.get(slot).joinCursor(this, slot);
+      replicas.get(slot).position.joinCursor(this, slot);
+      replicas.get(slot).observeTicksIfNeeded();
     }
   }
 
@@ -44,10 +45,10 @@ public final class TickCursor {
     for (int slot = findObserver(0); slot >= 0; slot = findObserver(slot + 1)) {
       Replica replica = replicas.get(slot);
       if (isLive && outputs.getKind(slot) != ValueKind.ABSENT) {
-        replica.recordLiveOutput(outputs.getTick());
+        replica.suspicion.recordOutput(outputs.getTick());
       }
+      observerSlots.clear(slot);
       replica.handleTickEnd();
-      observerSlots.set(slot, replica.isTickObserver());
     }
   }
 

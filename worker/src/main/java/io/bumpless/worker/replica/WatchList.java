@@ -30,7 +30,9 @@ public final class WatchList {
   public Set<Replica> findReplicas() {
     for (TickCursor cursor : cursors) {
       if (cursor.isClosed()) {
-        cursor.getReplicas().stream().filter(each -> each.hasCursor(cursor)).forEach(replicas::add);
+        cursor.getReplicas().stream()
+            .filter(each -> each.position.hasCursor(cursor))
+            .forEach(replicas::add);
       }
     }
     cursors.removeIf(TickCursor::isClosed);
@@ -55,7 +57,7 @@ public final class WatchList {
 
   /** A steady replica has lost no outputs, because its fragment's log is open. */
   public void declareLostOutputsExpired() {
-    List.copyOf(findReplicas()).forEach(Replica::declareLostOutputsExpired);
+    List.copyOf(findReplicas()).forEach(replica -> replica.getOutputs().declareLostTicksExpired());
   }
 
   void addReplica(Replica replica) {

@@ -1,10 +1,10 @@
 package io.bumpless.worker.statistics;
 
+import io.bumpless.engine.Instance;
+import io.bumpless.model.ValueKind;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import io.bumpless.engine.Instance;
-import io.bumpless.model.ValueKind;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,7 +85,12 @@ public final class FragmentStatistics {
     if (member != null) {
       ReplicaStatistics replica = member.statistics();
       replica.recordStep(
-          member.instance(), member.revisionEpoch(), tick, step.durationNs(), step.cpuNs(), step.kind());
+          member.instance(),
+          member.revisionEpoch(),
+          tick,
+          step.durationNs(),
+          step.cpuNs(),
+          step.kind());
       maxRoutineDurationsNs[step.slot()] = replica.getMaxRoutineDurationNs(member.instance());
       needsCpuTime[step.slot()] = replica.needsCpuTime();
     }
