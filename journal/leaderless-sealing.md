@@ -112,8 +112,3 @@ while a gateway was paused.
 The cost of six copies is not established. `dense-large` ran three times with each protocol, before the change to the timeout, on a machine that other work overloaded. Both missed cycles in two runs. The gateways used
 19, 32 and 41 CPU seconds with Paxos, and 26, 31 and 39 without a leader; the only quiet run was the first of these. If a quiet machine confirms a loss, first-round votes could carry a keyed hash instead of the payloads.
 `stalls-large` has not run with real processes.
-
-## A second log for delayed inputs
-
-Nothing in `TickInstance`, `Consensus` or `DecisionFetcher` knows what a record holds, and a link's quorum is already a sender. A log of delayed inputs can be a second
-instance of them, whose complete record is the links' values. It should take its members from the first log's configuration instead of having entries of its own.

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param extraTickCount the following ticks that this record decides too; only a record without
  *     inputs has any
  * @param change alters the group's configuration, a fixed number of ticks later
+ * @param part which of the tick's inputs it is for. A log of decided ticks has only whole records
  */
 public record SealRecord(
     long tick,
@@ -25,12 +26,32 @@ public record SealRecord(
     ActivationAttempt.@Nullable Outcome outcome,
     @Nullable ActivationAttempt attempt,
     @Since(2) long extraTickCount,
-    @Since(3) GroupConfiguration.@Nullable Change change) {
+    @Since(3) GroupConfiguration.@Nullable Change change,
+    @Since(3) Part part) {
+
+  /**
+   * A tick with delayed links is decided in two parts, so that a late link delays no other input.
+   */
+  public enum Part {
+    WHOLE,
+    /** Everything but the delayed links. */
+    SENSORS,
+    /** Only the delayed links. It counts if the tick's other record is {@link #SENSORS}. */
+    LINKS
+  }
 
   /** Returns one record for a range of ticks without inputs. */
   public static SealRecord createEmpty(long firstTick, long endTick) {
     return new SealRecord(
-        firstTick, new int[0], new int[0], new byte[0], null, null, endTick - firstTick - 1, null);
+        firstTick,
+        new int[0],
+        new int[0],
+        new byte[0],
+        null,
+        null,
+        endTick - firstTick - 1,
+        null,
+        Part.WHOLE);
   }
 
   /** Returns this record with other entries. */
@@ -39,7 +60,20 @@ public record SealRecord(
       @Nullable ActivationAttempt newAttempt,
       GroupConfiguration.@Nullable Change newChange) {
     return new SealRecord(
-        tick, streamIds, endOffsets, payloads, newOutcome, newAttempt, extraTickCount, newChange);
+        tick,
+        streamIds,
+        endOffsets,
+        payloads,
+        newOutcome,
+        newAttempt,
+        extraTickCount,
+        newChange,
+        part);
+  }
+
+  public SealRecord withPart(Part newPart) {
+    return new SealRecord(
+        tick, streamIds, endOffsets, payloads, outcome, attempt, extraTickCount, change, newPart);
   }
 
   /** Returns the tick of the next record. */

@@ -86,7 +86,8 @@ public sealed interface SubstationReply extends Message {
     }
 
     public SealRecord toSealRecord() {
-      return new SealRecord(tick, streamIds, endOffsets, payloads, outcome, attempt, 0, null);
+      return new SealRecord(
+          tick, streamIds, endOffsets, payloads, outcome, attempt, 0, null, SealRecord.Part.WHOLE);
     }
   }
 }

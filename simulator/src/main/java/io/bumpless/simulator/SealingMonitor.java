@@ -25,7 +25,7 @@ final class SealingMonitor implements SimulatedNetwork.Filter {
   /** The fsync is checked for the ticks that are a multiple of this, which bounds the cost. */
   private static final int SYNC_CHECK_INTERVAL_TICKS = 8;
 
-  private record Round(long incarnation, int groupId, long tick, long round) {}
+  private record Round(long incarnation, int groupId, long tick, boolean hasLinks, long round) {}
 
   private record Input(String gateway, long tick, int payloadHash) {}
 
@@ -72,7 +72,13 @@ final class SealingMonitor implements SimulatedNetwork.Filter {
     int hash =
         List.of(estimate.isVote(), sealed.getEndTick(), Arrays.hashCode(sealed.streamIds()))
             .hashCode();
-    Round round = new Round(incarnation, groupId, sealed.tick(), estimate.round());
+    Round round =
+        new Round(
+            incarnation,
+            groupId,
+            sealed.tick(),
+            sealed.part() == SealRecord.Part.LINKS,
+            estimate.round());
     if (estimateHashes.computeIfAbsent(round, _ -> hash) != hash) {
       throw new AssertionError("P6: " + sender + " sent two estimates in " + round);
     }

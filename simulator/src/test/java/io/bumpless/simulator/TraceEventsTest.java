@@ -41,11 +41,16 @@ class TraceEventsTest {
   @Test
   void eachGatewayRecordsThePhasesOfItsGroupsInOrder() {
     for (String gateway : fixture.testbed.getNames(NodeRole.GATEWAY)) {
-      List<Event> seals = listEvents(gateway, EventKind.SEALED);
+      List<Event> seals =
+          listEvents(gateway, EventKind.SEALED).stream().filter(seal -> seal.id() >= 0).toList();
       assertThat(seals).hasSize(2);
       for (Event seal : seals) {
+        assertThat(listKinds(gateway, ~seal.id()))
+            .contains(EventKind.DELAYED_INPUT_RECEIVED)
+            .containsSubsequence(
+                EventKind.PROPOSED, EventKind.VOTE_COUNTED, EventKind.VOTE_COUNTED);
         assertThat(listKinds(gateway, seal.id()))
-            .contains(EventKind.INPUT_RECEIVED, EventKind.DELAYED_INPUT_RECEIVED)
+            .contains(EventKind.INPUT_RECEIVED)
             .containsSubsequence(
                 EventKind.VOTE_COUNTED,
                 EventKind.VOTE_COUNTED,

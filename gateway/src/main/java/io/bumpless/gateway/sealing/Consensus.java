@@ -1,66 +1,33 @@
 package io.bumpless.gateway.sealing;
 
 import io.bumpless.protocol.GroupMessage.Estimate;
-import io.bumpless.protocol.Membership;
 import io.bumpless.protocol.SealRecord;
-import io.bumpless.runtime.Clock;
-import io.bumpless.runtime.trace.EventKind;
-import io.bumpless.runtime.trace.Tracer;
+import io.bumpless.protocol.SealRecord.Part;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the {@link TickInstance} of each undecided tick of one group. It fsyncs this member's
- * estimates before it sends them, and appends the decisions to the log in tick order.
+ * Runs the instances of one group's undecided ticks, and appends the decisions to the log in tick
+ * order. {@code specs/parts.pml} has the same rules.
  *
- * <p>An instance whose tick lies inside a decided range is dropped, whatever it has decided.
+ * <p>A tick has a second instance for its delayed links, if the first decides {@link Part#SENSORS}.
+ * Both stay here until the tick is appended. An instance whose tick lies inside a decided range is
+ * dropped, whatever it has decided.
  */
 final class Consensus {
   /** No further tick is started while this member's undecided records have this size. */
   private static final int MAX_IN_FLIGHT_BYTES = 1 << 20;
 
   private static final int MAX_RETRANSMISSION_BYTES = 64 * 1024;
-  private static final long MIN_RETRANSMISSION_INTERVAL_NS = 25_000_000;
-  private static final int MAX_RETRANSMISSION_DOUBLINGS = 5;
 
-  /** How much later than the others a healthy member may send its estimate. */
-  private static final long ROUND_TOLERANCE_NS = 2_000_000;
-
-  private static final class Slot {
-    final TickInstance instance;
-
-    /** Where the log holds the record of this member's estimate. */
-    long position;
-
-    /** This member's newest estimate that this process has fsynced. */
-    @Nullable Estimate durable;
-
-    boolean isSendDue;
-    boolean isDerivationDue;
-    long timeoutNs = Long.MAX_VALUE;
-    int retransmissionCount;
-    long nextRetransmissionNs = Long.MIN_VALUE;
-
-    Slot(String ownName) {
-      instance = new TickInstance(ownName);
-    }
-  }
-
-  private final int groupId;
+  private final LoggedInstance.Group group;
   private final Members members;
   private final DecidedLog decided;
-  private final SealLog sealLog;
-  private final SealingCounters counters;
-  private final Clock clock;
-  private final Tracer tracer;
-  private final Runnable requestPoll;
-  private final ToLongFunction<String> delaysNs;
-  private final NavigableMap<Long, Slot> slots = new TreeMap<>();
+  private final NavigableMap<Long, LoggedInstance> instancesByKey = new TreeMap<>();
 
   /** This member may vote among the members of the versions up to this one. */
   private long recoveredVersion = -1;
@@ -68,7 +35,6 @@ final class Consensus {
   /** An earlier process may have voted in the first round of the ticks before this one. */
   private long firstFastTick;
 
-  private long inFlightBytes;
   private long sentEndTick;
 
   Consensus(
@@ -79,18 +45,11 @@ final class Consensus {
       Runnable requestPoll) {
     this.members = members;
     this.decided = decided;
-    this.requestPoll = requestPoll;
-    delaysNs = members::getDelayNs;
-    groupId = stored.groupId;
-    sealLog = context.sealLog();
-    counters = context.counters();
-    clock = context.environment().clock();
-    tracer = context.environment().tracer();
-    for (StoredGroup.Logged logged : stored.undecided.tailMap(decided.getEndTick()).values()) {
-      Slot slot = getSlot(logged.estimate().getTick());
-      slot.instance.restoreOwnEstimate(logged.estimate(), clock.getMonotonicNs());
-      slot.position = logged.position();
-      inFlightBytes += logged.estimate().sealRecord().payloads().length;
+    group = new LoggedInstance.Group(stored.groupId, members, context, requestPoll);
+    for (var estimates : List.of(stored.undecided, stored.undecidedLinks)) {
+      for (StoredGroup.Logged logged : estimates.tailMap(decided.getEndTick()).values()) {
+        getInstance(logged.estimate().sealRecord()).restoreEstimate(logged);
+      }
     }
   }
 
@@ -111,18 +70,27 @@ final class Consensus {
   }
 
   boolean hasCapacityFor(long tick) {
-    return tick == decided.getEndTick() || inFlightBytes < MAX_IN_FLIGHT_BYTES;
+    if (tick == decided.getEndTick()) {
+      return true;
+    }
+    long inFlightBytes = 0;
+    for (LoggedInstance instance : instancesByKey.values()) {
+      inFlightBytes += instance.getSizeBytes();
+    }
+    return inFlightBytes < MAX_IN_FLIGHT_BYTES;
   }
 
-  @Nullable Estimate getOwnEstimate(long tick) {
-    Slot slot = slots.get(tick);
-    return slot == null ? null : slot.instance.getOwnEstimate();
+  /** Returns this member's record in the instance of {@code tick} that decides {@code part}. */
+  @Nullable SealRecord getOwnRecord(long tick, Part part) {
+    LoggedInstance instance = instancesByKey.get(getKey(tick, part));
+    Estimate own = instance == null ? null : instance.getOwnEstimate();
+    return own == null ? null : own.sealRecord();
   }
 
   List<Estimate> listOwnEstimates() {
     List<Estimate> estimates = new ArrayList<>();
-    for (Slot slot : slots.values()) {
-      Estimate own = slot.instance.getOwnEstimate();
+    for (LoggedInstance instance : instancesByKey.values()) {
+      Estimate own = instance.getOwnEstimate();
       if (own != null) {
         estimates.add(own);
       }
@@ -132,8 +100,8 @@ final class Consensus {
 
   /** Returns the first tick from {@code tick} on that a member has started, or the maximum. */
   long findStartedTick(long tick) {
-    Long startedTick = slots.ceilingKey(tick);
-    return startedTick == null ? Long.MAX_VALUE : startedTick;
+    Map.Entry<Long, LoggedInstance> first = instancesByKey.ceilingEntry(getKey(tick, Part.SENSORS));
+    return first == null ? Long.MAX_VALUE : first.getValue().getTick();
   }
 
   /** Returns the tick after the newest one of which this member has sent an estimate. */
@@ -141,34 +109,57 @@ final class Consensus {
     return sentEndTick;
   }
 
-  /** Returns since when this member's round of the oldest tick has lasted, or the maximum. */
+  /** Returns since when this member has waited for its peers in the oldest tick, or the maximum. */
   long getWaitStartNs() {
-    Slot slot = slots.get(decided.getEndTick());
-    return slot == null || slot.durable == null ? Long.MAX_VALUE : slot.instance.getRoundStartNs();
+    long tick = decided.getEndTick();
+    Part part = findDecision(tick, Part.SENSORS) == null ? Part.SENSORS : Part.LINKS;
+    LoggedInstance instance = instancesByKey.get(getKey(tick, part));
+    return instance == null ? Long.MAX_VALUE : instance.getWaitStartNs();
   }
 
   /** Returns the lowest log position of an undecided record. */
   long getOldestPosition() {
     long position = Long.MAX_VALUE;
-    for (Slot slot : slots.values()) {
-      if (slot.instance.getOwnEstimate() != null) {
-        position = Math.min(position, slot.position);
+    for (LoggedInstance instance : instancesByKey.values()) {
+      if (instance.getOwnEstimate() != null) {
+        position = Math.min(position, instance.getPosition());
       }
     }
     return position;
   }
 
   /**
-   * Enters the first round of a tick. The fast quorum votes for a record that {@code isComplete}.
-   * Any other waits for a second round, which adds the inputs that only the peers have.
+   * Returns the end of the ticks whose sensor inputs are final, although the log may still wait for
+   * delayed links. A range may drop the later ticks, and an entry may change their epoch.
    */
-  void startTick(SealRecord sealed, boolean isComplete) {
+  long findSensorEndTick() {
+    for (long tick = decided.getEndTick(); ; tick++) {
+      SealRecord sensors = tick < getWindowEndTick() ? findDecision(tick, Part.SENSORS) : null;
+      if (sensors == null || sensors.extraTickCount() > 0) {
+        return tick;
+      }
+      if (sensors.hasEntries()) {
+        return tick + 1;
+      }
+    }
+  }
+
+  /** Like {@link DecidedLog#read}, for the sensor inputs before {@link #findSensorEndTick}. */
+  @Nullable SealRecord readSensors(long tick) {
+    return tick < decided.getEndTick() ? decided.read(tick) : findDecision(tick, Part.SENSORS);
+  }
+
+  /**
+   * Enters the first round with {@code sealed}. The fast quorum votes for it if it {@code
+   * isComplete}. Otherwise a second round adds the inputs that only the peers have.
+   */
+  void startInstance(SealRecord sealed, boolean isComplete) {
     long tick = sealed.tick();
     boolean isVote =
         isComplete
             && tick >= firstFastTick
             && decided.getConfigurations().getAt(tick).fastQuorum().contains(members.getOwnName());
-    logEstimate(getSlot(tick), new Estimate(Estimate.FIRST_ROUND, isVote, sealed));
+    getInstance(sealed).logEstimate(new Estimate(Estimate.FIRST_ROUND, isVote, sealed));
   }
 
   /** A member that is more than two windows behind drops it, and fetches the decision later. */
@@ -176,32 +167,25 @@ final class Consensus {
     long tick = estimate.getTick();
     if (tick >= decided.getEndTick()
         && tick < getWindowEndTick() + decided.getConfigurations().getWindowTicks()) {
-      tracer.recordEvent(EventKind.VOTE_COUNTED, groupId, estimate.getTick(), peer);
-      Slot slot = getSlot(tick);
-      slot.instance.addEstimate(peer, estimate, clock.getMonotonicNs());
-      slot.isDerivationDue = true;
-      requestPoll.run();
+      getInstance(estimate.sealRecord()).addEstimate(peer, estimate);
+      group.requestPoll().run();
     }
   }
 
   /** Forgets the estimates of a peer that has restarted, and so may have lost them. */
   void discardEstimates(String peer) {
-    slots.values().forEach(slot -> slot.instance.discardEstimate(peer));
+    instancesByKey.values().forEach(instance -> instance.discardEstimate(peer));
   }
 
-  /** Sends the oldest estimates again. Each is repeated less and less often. */
+  /** Sends the estimates of the oldest ticks again. */
   void retransmitEstimates(long nowNs) {
     long sizeBytes = 0;
-    for (Slot slot : slots.values()) {
-      if (slot.durable != null && nowNs >= slot.nextRetransmissionNs) {
-        int doublingCount = Math.min(slot.retransmissionCount++, MAX_RETRANSMISSION_DOUBLINGS);
-        slot.nextRetransmissionNs = nowNs + (MIN_RETRANSMISSION_INTERVAL_NS << doublingCount);
-        slot.isSendDue = true;
-      }
-      sizeBytes += slot.durable == null ? 0 : RecordIndex.estimateBytes(slot.durable.sealRecord());
-      if (sizeBytes >= MAX_RETRANSMISSION_BYTES) {
+    for (LoggedInstance instance : instancesByKey.values()) {
+      if (sizeBytes >= MAX_RETRANSMISSION_BYTES && instance.getTick() > decided.getEndTick()) {
         return;
       }
+      instance.requestRetransmission(nowNs);
+      sizeBytes += instance.getSizeBytes();
     }
   }
 
@@ -211,19 +195,22 @@ final class Consensus {
    * endTick}.
    */
   void recoverVotes(long version, List<Estimate> answers, long endTick) {
-    firstFastTick = endTick + decided.getConfigurations().getWindowTicks();
-    Map<Long, List<Estimate>> answersByTick = new TreeMap<>();
-    slots.keySet().forEach(tick -> answersByTick.put(tick, new ArrayList<>()));
+    Map<Long, List<Estimate>> answersByKey = new TreeMap<>();
     for (Estimate answer : answers) {
-      answersByTick.computeIfAbsent(answer.getTick(), _ -> new ArrayList<>()).add(answer);
+      if (isRecovering(answer.getTick(), version)) {
+        getInstance(answer.sealRecord());
+        long key = getKey(answer.getTick(), answer.sealRecord().part());
+        answersByKey.computeIfAbsent(key, _ -> new ArrayList<>()).add(answer);
+      }
     }
-    answersByTick.forEach(
-        (tick, estimates) -> {
-          if (tick >= decided.getEndTick() && members.getMembershipAt(tick).version() == version) {
-            recoverVote(tick, estimates);
+    instancesByKey.forEach(
+        (key, instance) -> {
+          if (isRecovering(instance.getTick(), version) && isMember(instance.getTick())) {
+            instance.recoverEstimate(answersByKey.getOrDefault(key, List.of()));
           }
         });
     recoveredVersion = version;
+    firstFastTick = endTick + decided.getConfigurations().getWindowTicks();
   }
 
   long getRecoveredVersion() {
@@ -232,26 +219,21 @@ final class Consensus {
 
   /** Sends the estimates that have been fsynced, and appends the ticks that are decided. */
   void learnDecisions() {
-    for (Slot slot : slots.values()) {
-      Estimate durable = slot.durable;
-      if (slot.isSendDue && durable != null) {
-        slot.isSendDue = false;
-        sentEndTick = Math.max(sentEndTick, durable.getTick() + 1);
-        if (durable.getTick() >= decided.getEndTick()) {
-          members.sendToMembers(durable.getTick(), durable);
+    for (LoggedInstance instance : instancesByKey.values()) {
+      Estimate due = instance.takeDueEstimate();
+      if (due != null) {
+        sentEndTick = Math.max(sentEndTick, instance.getTick() + 1);
+        if (instance.getTick() >= decided.getEndTick()) {
+          members.sendToMembers(instance.getTick(), due);
         }
       }
     }
-    while (!slots.isEmpty() && slots.firstKey() <= decided.getEndTick()) {
-      long tick = slots.firstKey();
-      Slot slot = slots.firstEntry().getValue();
-      if (tick == decided.getEndTick() && !appendIfDecided(slot)) {
-        return;
+    do {
+      long firstKey = getKey(decided.getEndTick(), Part.SENSORS);
+      while (!instancesByKey.isEmpty() && instancesByKey.firstKey() < firstKey) {
+        instancesByKey.pollFirstEntry();
       }
-      Estimate own = slot.instance.getOwnEstimate();
-      inFlightBytes -= own == null ? 0 : own.sealRecord().payloads().length;
-      slots.remove(tick);
-    }
+    } while (appendIfDecided(decided.getEndTick()));
   }
 
   /**
@@ -261,89 +243,58 @@ final class Consensus {
    */
   long advanceRounds(long nowNs) {
     long nextTimeoutNs = Long.MAX_VALUE;
-    for (Map.Entry<Long, Slot> entry : slots.entrySet()) {
-      Slot slot = entry.getValue();
-      if ((slot.isDerivationDue || nowNs >= slot.timeoutNs) && mayVote(entry.getKey())) {
-        advanceRound(slot, members.getMembershipAt(entry.getKey()), nowNs);
+    for (LoggedInstance instance : instancesByKey.values()) {
+      if (instance.isAdvanceDue(nowNs) && mayVote(instance.getTick())) {
+        instance.advanceRound(nowNs);
       }
-      nextTimeoutNs = Math.min(nextTimeoutNs, slot.timeoutNs);
+      nextTimeoutNs = Math.min(nextTimeoutNs, instance.getTimeoutNs());
     }
     return nextTimeoutNs;
   }
 
-  private void advanceRound(Slot slot, Membership membership, long nowNs) {
-    slot.timeoutNs = Long.MAX_VALUE;
-    for (Estimate next; (next = slot.instance.deriveEstimate(membership, false)) != null; ) {
-      logEstimate(slot, next);
-    }
-    slot.isDerivationDue = false;
-    Estimate merged = slot.instance.deriveEstimate(membership, true);
-    if (merged == null) {
-      return;
-    }
-    long timeoutNs = slot.instance.estimateRoundEndNs(membership, delaysNs) + ROUND_TOLERANCE_NS;
-    if (nowNs >= timeoutNs) {
-      counters.increment(SealingCounters.Event.ROUND_TIMED_OUT);
-      logEstimate(slot, merged);
-    } else {
-      slot.timeoutNs = timeoutNs;
-    }
-  }
-
-  private boolean appendIfDecided(Slot slot) {
-    Estimate own = slot.durable;
-    if (own == null || !slot.instance.isDecided(own, members.getCurrent())) {
+  private boolean appendIfDecided(long tick) {
+    SealRecord first = findDecision(tick, Part.SENSORS);
+    if (first == null) {
       return false;
     }
-    if (own.sealRecord().extraTickCount() == 0) {
-      decided.append(own.sealRecord(), slot.position);
+    long position = getInstance(first).getPosition();
+    if (first.part() == Part.SENSORS) {
+      SealRecord links = findDecision(tick, Part.LINKS);
+      if (links == null) {
+        return false;
+      }
+      var location = new RecordLocation(position, getInstance(links).getPosition());
+      decided.append(SealRecords.joinParts(first, links), location);
+    } else if (first.extraTickCount() == 0) {
+      decided.append(first, RecordLocation.ofWhole(position));
     } else {
       // The archive takes the last record of a tick, so a range must follow those inside it.
-      decided.appendCopy(own.sealRecord());
+      decided.appendCopy(first);
     }
     return true;
   }
 
-  private void recoverVote(long tick, List<Estimate> answers) {
-    Slot slot = getSlot(tick);
-    Estimate recovered = slot.instance.deriveRecoveredEstimate(answers);
-    if (recovered != null && isMember(tick)) {
-      if (slot.instance.getOwnEstimate() == null) {
-        counters.increment(SealingCounters.Event.ESTIMATE_RECOVERED);
-      }
-      logEstimate(slot, recovered);
-    }
+  private boolean isRecovering(long tick, long version) {
+    return tick >= decided.getEndTick() && members.getMembershipAt(tick).version() == version;
   }
 
-  private void logEstimate(Slot slot, Estimate next) {
-    Estimate previous = slot.instance.getOwnEstimate();
-    Estimate own = slot.instance.setOwnEstimate(next, clock.getMonotonicNs());
-    tracer.recordEvent(EventKind.VOTE_STARTED, groupId, own.getTick(), members.getOwnName());
-    if (previous != null && TickInstance.isSameRecord(previous, own)) {
-      sealLog.append(
-          new SealLogEntry.Advanced(
-              groupId, own.getTick(), slot.position, own.round(), own.isVote()));
-    } else {
-      slot.position = sealLog.append(new SealLogEntry.Estimated(groupId, own));
-      inFlightBytes += own.sealRecord().payloads().length;
-      inFlightBytes -= previous == null ? 0 : previous.sealRecord().payloads().length;
-    }
-    slot.isDerivationDue = true;
-    sealLog.runWhenDurable(
-        () -> {
-          tracer.recordEvent(EventKind.VOTE_COUNTED, groupId, own.getTick(), members.getOwnName());
-          slot.durable = own;
-          slot.isSendDue = true;
-          requestPoll.run();
-        });
+  private @Nullable SealRecord findDecision(long tick, Part part) {
+    LoggedInstance instance = instancesByKey.get(getKey(tick, part));
+    return instance == null ? null : instance.findDecision();
   }
 
-  private Slot getSlot(long tick) {
-    Slot slot = slots.get(tick);
-    if (slot == null) {
-      slot = new Slot(members.getOwnName());
-      slots.put(tick, slot);
+  private LoggedInstance getInstance(SealRecord sealed) {
+    long key = getKey(sealed.tick(), sealed.part());
+    LoggedInstance instance = instancesByKey.get(key);
+    if (instance == null) {
+      instance = new LoggedInstance(group, sealed.tick(), sealed.part());
+      instancesByKey.put(key, instance);
     }
-    return slot;
+    return instance;
+  }
+
+  /** Orders the instances by tick. The first of a tick decides a whole record or its sensors. */
+  private static long getKey(long tick, Part part) {
+    return 2 * tick + (part == Part.LINKS ? 1 : 0);
   }
 }

@@ -72,7 +72,7 @@ final class DecidedLog {
             new SealLogEntry.Base(groupId, plan.firstTick(), ActivationState.INITIAL, List.of()));
     restartAt(base.firstTick(), new BaseState(base.state(), base.configurations()));
     for (StoredRecords.Entry entry; (entry = stored.decided.findRecord(getEndTick())) != null; ) {
-      applyRecord(entry.header(), entry.position(), entry.sizeBytes());
+      applyRecord(entry.header(), entry.location(), entry.sizeBytes());
     }
   }
 
@@ -173,11 +173,11 @@ final class DecidedLog {
     return loaded;
   }
 
-  /** Adds the record of the end tick, which the seal log holds at {@code position}. */
-  void append(SealRecord sealed, long position) {
+  /** Adds the record of the end tick, which the seal log holds at {@code location}. */
+  void append(SealRecord sealed, RecordLocation location) {
     recentRecords[Math.floorMod(sealed.tick(), RECENT_RECORD_COUNT)] = sealed;
-    context.sealLog().append(new SealLogEntry.Chosen(groupId, sealed.tick(), position));
-    applyRecord(sealed, position, RecordIndex.estimateBytes(sealed));
+    logChosen(sealed, location);
+    applyRecord(sealed, location, RecordIndex.estimateBytes(sealed));
     emptyRunLength = sealed.isEmpty() ? Math.min(emptyRunLength + 1, records.getCount()) : 0;
     if (emptyRunLength == MAX_EMPTY_RUN_LENGTH) {
       mergeEmptyRun();
@@ -199,7 +199,8 @@ final class DecidedLog {
    */
   boolean relocateRecords(long position, Runnable onMoved) {
     int index = 0;
-    while (index < records.getCount() && records.getPosition(index) >= position) {
+    while (index < records.getCount()
+        && records.getLocation(index).getOldestPosition() >= position) {
       index++;
     }
     if (index == records.getCount()) {
@@ -246,7 +247,7 @@ final class DecidedLog {
     if (index >= 0
         && records.getFirstTick(index) == sealed.tick()
         && records.getFirstTick(index + 1) == sealed.getEndTick()) {
-      records.setPosition(index, logDecision(sealed));
+      records.setLocation(index, logDecision(sealed));
     }
   }
 
@@ -258,14 +259,22 @@ final class DecidedLog {
     emptyRunLength = 0;
   }
 
-  private long logDecision(SealRecord sealed) {
-    long position = logProposal(sealed);
-    context.sealLog().append(new SealLogEntry.Chosen(groupId, sealed.tick(), position));
-    return position;
+  private RecordLocation logDecision(SealRecord sealed) {
+    RecordLocation location = logProposal(sealed);
+    logChosen(sealed, location);
+    return location;
   }
 
-  private long logProposal(SealRecord sealed) {
-    return context.sealLog().append(SealLogEntry.Proposed.ofDecided(groupId, sealed));
+  private RecordLocation logProposal(SealRecord sealed) {
+    return RecordLocation.ofWhole(
+        context.sealLog().append(SealLogEntry.Proposed.ofDecided(groupId, sealed)));
+  }
+
+  private void logChosen(SealRecord sealed, RecordLocation location) {
+    var chosen =
+        new SealLogEntry.Chosen(
+            groupId, sealed.tick(), location.position(), location.linkPosition());
+    context.sealLog().append(chosen);
   }
 
   private long logBase() {
@@ -277,8 +286,8 @@ final class DecidedLog {
                 groupId, getFirstTick(), base.activation(), base.configurations()));
   }
 
-  private void applyRecord(SealRecord sealed, long position, int sizeBytes) {
-    records.addRecord(sealed.getEndTick(), position, sizeBytes);
+  private void applyRecord(SealRecord sealed, RecordLocation location, int sizeBytes) {
+    records.addRecord(sealed.getEndTick(), location, sizeBytes);
     configurations.applyRecord(sealed);
     if (sealed.outcome() == null && sealed.attempt() == null && state.openAttempt() == null) {
       return;
@@ -333,7 +342,6 @@ final class DecidedLog {
     context
         .sealLog()
         .readRecords(
-            IntStream.range(firstIndex, endIndex).mapToLong(records::getPosition).toArray(),
-            onRead);
+            IntStream.range(firstIndex, endIndex).mapToObj(records::getLocation).toList(), onRead);
   }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.bumpless.model.Value;
 import io.bumpless.protocol.GatewayAssignment.DelayedLink;
 import io.bumpless.protocol.GatewayAssignment.GroupRevision;
+import io.bumpless.protocol.SealRecord;
 import io.bumpless.protocol.StreamReport;
 import io.bumpless.protocol.StreamRoute;
 import io.bumpless.runtime.trace.EventKind;
@@ -22,20 +23,21 @@ import java.util.TreeMap;
  * replicas of its consumers agree on whether it came in time.
  */
 final class DelayedInputs {
-  private final int groupId;
+  private final int traceId;
   private final StreamHub hub;
   private final Tracer tracer;
   private final InputCollector collector;
+  private final StalledLinks stalledLinks = new StalledLinks();
   private final Runnable onInput;
   private final Frame frame = new Frame();
   private final Value value = new Value();
   private Map<Integer, LinkReader> readersBySealedStream = new TreeMap<>();
 
-  DelayedInputs(int groupId, SealingContext context, InputCollector collector, Runnable onInput) {
-    this.groupId = groupId;
+  DelayedInputs(int groupId, SealingContext context, Runnable onInput) {
+    traceId = LoggedInstance.getTraceId(groupId, SealRecord.Part.LINKS);
     hub = context.hub();
     tracer = context.environment().tracer();
-    this.collector = collector;
+    collector = new InputCollector(context.inputBudget());
     this.onInput = onInput;
   }
 
@@ -56,9 +58,28 @@ final class DelayedInputs {
     readersBySealedStream.values().forEach(LinkReader::updateRoute);
   }
 
-  /** Returns false while a link's producer has never had an output, as before its first tick. */
-  boolean hasStarted(DelayedLink link) {
-    return requireNonNull(readersBySealedStream.get(link.sealedStreamId())).nextTick != 0;
+  InputCollector getCollector() {
+    return collector;
+  }
+
+  /**
+   * Returns true if {@code tick} should wait for {@code link}. It does not if the value has
+   * arrived, if the producer is stalled, or if it had no output before {@code activationTick}.
+   */
+  boolean isAwaited(DelayedLink link, long tick, long activationTick) {
+    int streamId = link.sealedStreamId();
+    return !collector.getInputs(tick).isResolved(streamId)
+        && !stalledLinks.isStalled(streamId, tick, activationTick)
+        && (tick != activationTick
+            || requireNonNull(readersBySealedStream.get(streamId)).nextTick != 0);
+  }
+
+  /** Takes the values of a peer's record. A link that only the peers receive is not stalled. */
+  void addPeerInputs(SealRecord links) {
+    collector.addPeerInputs(links);
+    for (int streamId : links.streamIds()) {
+      stalledLinks.recordValue(streamId, links.tick());
+    }
   }
 
   /** Returns the last offered output of each link's producer. */
@@ -104,8 +125,9 @@ final class DelayedInputs {
         nextTick = frame.getEndTick();
         frame.readValue(0, value);
         historyHash = (int) frame.getHistoryHash(0);
-        tracer.recordEvent(EventKind.DELAYED_INPUT_RECEIVED, groupId, nextTick, link.producer());
-        collector.addInput(nextTick, link.sealedStreamId(), value);
+        tracer.recordEvent(EventKind.DELAYED_INPUT_RECEIVED, traceId, nextTick, link.producer());
+        stalledLinks.recordValue(link.sealedStreamId(), nextTick);
+        collector.storeInput(nextTick, link.sealedStreamId(), value);
       }
       subscription.release(Math.max(nextTick, subscription.getEndTick() - 1));
       onInput.run();

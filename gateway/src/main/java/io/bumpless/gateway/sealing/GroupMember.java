@@ -35,7 +35,6 @@ final class GroupMember {
   private final InputSources sources;
   private final InputCollector collector;
   private final DelayedInputs delayedInputs;
-  private final AwaitedInputs awaitedInputs;
   private final Consensus consensus;
   private final VoterRecovery recovery;
   private final DecisionFetcher fetcher;
@@ -76,20 +75,19 @@ final class GroupMember {
     lateness = new PeerLateness(members);
     time = new MemberTime(members, decided, context);
     sources = new InputSources(members);
-    StalledLinks stalledLinks = new StalledLinks();
-    collector = new InputCollector(context.inputBudget(), stalledLinks);
-    delayedInputs = new DelayedInputs(groupId, context, collector, this::requestPoll);
-    awaitedInputs =
-        new AwaitedInputs(decided, timeline, collector, sources, delayedInputs, stalledLinks);
+    collector = new InputCollector(context.inputBudget());
+    delayedInputs = new DelayedInputs(groupId, context, this::requestPoll);
     consensus = new Consensus(members, decided, stored, context, this::requestPoll);
     recovery = new VoterRecovery(members, consensus, decided, timeline, stored, context);
     fetcher = new DecisionFetcher(members, decided, timeline, consensus);
     activation = new ActivationParticipant(groupId, decided, members, context);
     configurationProposer = new ConfigurationProposer(members.getOwnName(), decided, timeline);
     entries = new EntrySchedule(members, this::proposeEntries);
-    var recordSources = new TickStarter.RecordSources(collector, awaitedInputs, admission, entries);
+    var links = new LinkStarter(consensus, timeline, time, delayedInputs, admission, tracer);
+    var recordSources =
+        new TickStarter.RecordSources(collector, sources, links, admission, entries);
     starter = new TickStarter(consensus, decided, timeline, time, recordSources, tracer);
-    streams = new SealedStreams(context.hub(), tracer, decided, timeline);
+    streams = new SealedStreams(context.hub(), tracer, decided, timeline, consensus);
     announcedState = decided.getState();
   }
 
@@ -103,6 +101,7 @@ final class GroupMember {
 
   void close() {
     collector.discardAll();
+    delayedInputs.getCollector().discardAll();
     streams.applyRevisions(List.of());
     delayedInputs.applyRevisions(List.of());
   }
@@ -210,7 +209,6 @@ final class GroupMember {
   void poll() {
     isPollRequested = false;
     consensus.learnDecisions();
-    awaitedInputs.recordSealedLinks();
     hasNewTicks |= streams.publishReleasedTicks();
     if (!decided.getState().equals(announcedState)) {
       activation.announceChange(announcedState);
@@ -287,8 +285,8 @@ final class GroupMember {
     long expiryUs = time.advanceClock(timing, clock.getUnixUs(), nowNs);
     long settledUs = Math.min(previousExpiryUs, expiryUs);
     previousExpiryUs = expiryUs;
-    collector.setTiming(timing);
-    collector.advance(decided.getEndTick(), time.getClockTick());
+    collector.advance(decided.getEndTick(), time.getClockTick(), timing);
+    delayedInputs.getCollector().advance(decided.getEndTick(), time.getClockTick(), timing);
     long dueUs = starter.startTicks(settledUs, nowNs);
     if (settledUs < dueUs && dueUs <= expiryUs) {
       requestPoll();
@@ -312,7 +310,9 @@ final class GroupMember {
 
   private void handleEstimate(String gateway, GroupMessage.Estimate estimate, long nowNs) {
     long tick = estimate.getTick();
-    if (tick >= starter.getNextTick()) {
+    if (estimate.sealRecord().part() == SealRecord.Part.LINKS) {
+      delayedInputs.addPeerInputs(estimate.sealRecord());
+    } else if (tick >= starter.getNextTick()) {
       collector.addPeerInputs(estimate.sealRecord());
     }
     consensus.handleEstimate(gateway, estimate);

@@ -5,6 +5,7 @@ import io.bumpless.protocol.ActivationAttempt;
 import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.GatewayAssignment;
 import io.bumpless.protocol.GatewayAssignment.GroupRevision;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,14 @@ final class GroupTimeline {
       }
     }
     return null;
+  }
+
+  /** Returns the epochs that may run an undecided {@code tick}: two while an attempt is open. */
+  List<Epoch> listPossibleEpochs(long tick) {
+    ActivationAttempt open = decided.getState().openAttempt();
+    return open == null || tick < open.epoch().activationTick()
+        ? List.of(decided.getEpochAt(tick))
+        : List.of(decided.getEpochAt(tick), open.epoch());
   }
 
   /** Returns the timing of the next undecided tick. */
@@ -96,9 +105,13 @@ final class GroupTimeline {
    * has voted yes keeps sealing, but holds back the ticks from the attempt's activation tick on.
    */
   long getReleasedEndTick() {
+    return limitToCertainTicks(decided.getEndTick());
+  }
+
+  /** Returns {@code endTick}, or the first tick whose revision is not certain if that is lower. */
+  long limitToCertainTicks(long endTick) {
     ActivationAttempt open = decided.getState().openAttempt();
     long certainEndTick = open == null ? Epoch.NOT_ACTIVATED : open.epoch().activationTick();
-    return Math.min(
-        decided.getEndTick(), Math.min(certainEndTick, decided.getFirstTickFrom(latestEpoch + 1)));
+    return Math.min(endTick, Math.min(certainEndTick, decided.getFirstTickFrom(latestEpoch + 1)));
   }
 }

@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
-/** Buffers a group's inputs for its undecided ticks. */
+/** Buffers a group's sensor inputs, or its delayed ones, for its undecided ticks. */
 final class InputCollector {
   /**
    * Inputs are kept for this many ticks after the decided ones, ahead of the clock, and after their
@@ -33,7 +33,6 @@ final class InputCollector {
   private final Deque<TickInputs> spareBuffers = new ArrayDeque<>();
   private final TickInputs noInputs = new TickInputs();
 
-  private final StalledLinks stalledLinks;
   private long firstTick;
   private long clockTick;
   private long deadlineTicks;
@@ -44,15 +43,8 @@ final class InputCollector {
 
   private TickInputs cachedInputs = noInputs;
 
-  InputCollector(InputBudget budget, StalledLinks stalledLinks) {
+  InputCollector(InputBudget budget) {
     this.budget = budget;
-    this.stalledLinks = stalledLinks;
-  }
-
-  /** Offers the value of a delayed link. */
-  void addInput(long tick, int streamId, Value value) {
-    stalledLinks.recordValue(streamId, tick);
-    storeInput(tick, streamId, value);
   }
 
   /** Keeps an input, unless its tick is decided, too far ahead or full. */
@@ -86,18 +78,15 @@ final class InputCollector {
   }
 
   /** Drops the decided ticks, and takes this member's reading of its clock. */
-  void advance(long decidedEndTick, long currentTick) {
+  void advance(long decidedEndTick, long currentTick, Timing timing) {
+    deadlineTicks = timing.countTicks(timing.deadlineUs());
+    leadTicks = Math.max(WINDOW_TICKS, timing.countTicks(MIN_LEAD_US));
     if (decidedEndTick != firstTick || currentTick != clockTick) {
       firstTick = decidedEndTick;
       clockTick = currentTick;
       discardRange(0, firstTick);
       discardRange(firstTick + WINDOW_TICKS + 1, getOldestRecentTick());
     }
-  }
-
-  void setTiming(Timing timing) {
-    deadlineTicks = timing.countTicks(timing.deadlineUs());
-    leadTicks = Math.max(WINDOW_TICKS, timing.countTicks(MIN_LEAD_US));
   }
 
   void discardAll() {

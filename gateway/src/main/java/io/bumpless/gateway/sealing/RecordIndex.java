@@ -2,6 +2,7 @@ package io.bumpless.gateway.sealing;
 
 import io.bumpless.protocol.SealRecord;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /** The ticks, log positions and sizes of one group's consecutive decided records. */
 final class RecordIndex {
@@ -10,6 +11,7 @@ final class RecordIndex {
 
   private long[] firstTicks = new long[64];
   private long[] positions = new long[64];
+  private long[] linkPositions = new long[64];
   private int[] sizesBytes = new int[64];
   private int count;
   private long endTick;
@@ -43,12 +45,13 @@ final class RecordIndex {
     return index < count ? firstTicks[index] : endTick;
   }
 
-  long getPosition(int index) {
-    return positions[index];
+  RecordLocation getLocation(int index) {
+    return new RecordLocation(positions[index], linkPositions[index]);
   }
 
-  void setPosition(int index, long position) {
-    positions[index] = position;
+  void setLocation(int index, RecordLocation location) {
+    positions[index] = location.position();
+    linkPositions[index] = location.linkPosition();
   }
 
   int getSizeBytes(int index) {
@@ -72,17 +75,21 @@ final class RecordIndex {
   }
 
   long findOldestPosition() {
-    return Arrays.stream(positions, 0, count).min().orElse(Long.MAX_VALUE);
+    return IntStream.range(0, count)
+        .mapToLong(index -> getLocation(index).getOldestPosition())
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
-  void addRecord(long recordEndTick, long position, int sizeBytes) {
+  void addRecord(long recordEndTick, RecordLocation location, int sizeBytes) {
     if (count == firstTicks.length) {
       firstTicks = Arrays.copyOf(firstTicks, 2 * count);
       positions = Arrays.copyOf(positions, 2 * count);
+      linkPositions = Arrays.copyOf(linkPositions, 2 * count);
       sizesBytes = Arrays.copyOf(sizesBytes, 2 * count);
     }
     firstTicks[count] = endTick;
-    positions[count] = position;
+    setLocation(count, location);
     sizesBytes[count++] = sizeBytes;
     totalBytes += sizeBytes;
     endTick = recordEndTick;
@@ -93,6 +100,7 @@ final class RecordIndex {
     count -= index;
     System.arraycopy(firstTicks, index, firstTicks, 0, count);
     System.arraycopy(positions, index, positions, 0, count);
+    System.arraycopy(linkPositions, index, linkPositions, 0, count);
     System.arraycopy(sizesBytes, index, sizesBytes, 0, count);
   }
 

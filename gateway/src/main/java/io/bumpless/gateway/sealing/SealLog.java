@@ -10,10 +10,12 @@ import io.bumpless.protocol.codec.ByteSink;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.storage.WriteAheadLog;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 
 /** The estimates and seal records of all groups of a gateway, in one write-ahead log. */
 final class SealLog {
@@ -68,11 +70,26 @@ final class SealLog {
     log.flush();
   }
 
-  void readRecords(long[] positions, Consumer<List<SealRecord>> onRead) {
+  /** Passes the whole records at {@code locations} to {@code onRead}. */
+  void readRecords(List<RecordLocation> locations, Consumer<List<SealRecord>> onRead) {
+    long[] positions =
+        locations.stream()
+            .flatMapToLong(location -> LongStream.of(location.position(), location.linkPosition()))
+            .filter(position -> position != RecordLocation.NO_POSITION)
+            .toArray();
     log.read(
         positions,
         stored -> requireNonNull(stored.decode(SealLogEntry.class).findArchivedRecord()),
-        onRead);
+        parts -> onRead.accept(joinParts(parts)));
+  }
+
+  private static List<SealRecord> joinParts(List<SealRecord> parts) {
+    List<SealRecord> records = new ArrayList<>(parts.size());
+    for (SealRecord part : parts) {
+      boolean hasLinks = part.part() == SealRecord.Part.LINKS;
+      records.add(hasLinks ? SealRecords.joinParts(records.removeLast(), part) : part);
+    }
+    return records;
   }
 
   void truncateBefore(long position) {

@@ -12,7 +12,10 @@ import org.jspecify.annotations.Nullable;
 public sealed interface SealLogEntry {
   int groupId();
 
-  /** Returns the record that this entry gives the archive, where a tick's last one counts. */
+  /**
+   * Returns the record that this entry gives the archive, where the last of each tick and part
+   * counts.
+   */
   default @Nullable SealRecord findArchivedRecord() {
     return null;
   }
@@ -49,8 +52,11 @@ public sealed interface SealLogEntry {
   /**
    * The record of {@code tick} logged at {@code position} is decided. If that entry is corrupt, no
    * other counts instead.
+   *
+   * @param linkPosition see {@link RecordLocation}
    */
-  record Chosen(int groupId, long tick, long position) implements SealLogEntry {}
+  record Chosen(int groupId, long tick, long position, @Since(3) long linkPosition)
+      implements SealLogEntry {}
 
   /**
    * The records before {@code firstTick} are discarded, and led to {@code state} and {@code

@@ -6,6 +6,7 @@ import io.bumpless.protocol.Codec;
 import io.bumpless.protocol.GroupConfiguration;
 import io.bumpless.protocol.Membership;
 import io.bumpless.protocol.SealRecord;
+import io.bumpless.protocol.SealRecord.Part;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.function.BinaryOperator;
@@ -35,6 +36,7 @@ final class SealRecords {
 
   static boolean areEqual(SealRecord first, SealRecord second) {
     return first.tick() == second.tick()
+        && first.part() == second.part()
         && first.extraTickCount() == second.extraTickCount()
         && Arrays.equals(first.streamIds(), second.streamIds())
         && Arrays.equals(first.endOffsets(), second.endOffsets())
@@ -49,7 +51,7 @@ final class SealRecords {
    * of one stream it takes that of {@code first}. The entries do not depend on the order.
    */
   static SealRecord merge(SealRecord first, SealRecord second) {
-    if (first.isEmpty() && second.isEmpty()) {
+    if (first.isEmpty() && second.isEmpty() && first.part() == second.part()) {
       return first.extraTickCount() <= second.extraTickCount() ? first : second;
     }
     TickInputs inputs = new TickInputs();
@@ -65,7 +67,13 @@ final class SealRecords {
         .withEntries(
             mergeEntries(first.outcome(), second.outcome(), LATER_OUTCOME),
             mergeEntries(first.attempt(), second.attempt(), LATER_ATTEMPT),
-            mergeEntries(first.change(), second.change(), MERGED_CHANGE));
+            mergeEntries(first.change(), second.change(), MERGED_CHANGE))
+        .withPart(first.part() == Part.WHOLE ? second.part() : first.part());
+  }
+
+  /** Returns the whole record of a tick that was decided in two parts. */
+  static SealRecord joinParts(SealRecord sensors, SealRecord links) {
+    return (links.isEmpty() ? sensors : merge(sensors, links)).withPart(Part.WHOLE);
   }
 
   static SealRecord removeInputs(SealRecord sealed) {

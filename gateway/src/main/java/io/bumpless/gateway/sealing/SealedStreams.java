@@ -1,197 +1,116 @@
 package io.bumpless.gateway.sealing;
 
-import io.bumpless.model.Value;
-import io.bumpless.protocol.Epoch;
+import io.bumpless.protocol.GatewayAssignment.DelayedLink;
 import io.bumpless.protocol.GatewayAssignment.GroupRevision;
+import io.bumpless.protocol.GatewayAssignment.SubstationPlan;
 import io.bumpless.protocol.SealRecord;
 import io.bumpless.runtime.trace.EventKind;
 import io.bumpless.runtime.trace.Tracer;
 import io.bumpless.stream.ActivationFrames;
 import io.bumpless.stream.Frame;
-import io.bumpless.stream.FrameBuilder;
 import io.bumpless.stream.FrameSource;
 import io.bumpless.stream.Publication;
 import io.bumpless.stream.StreamHub;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.TreeMap;
 
 /**
- * Publishes a group's released ticks to workers: the sealed inputs, and the epoch. Consecutive
- * revisions with the same streams share a publication, so most changes touch no subscriber.
+ * Publishes a group's ticks to workers: the epoch and the sensor inputs as soon as they are final,
+ * and the delayed links once the whole tick is released.
  */
 final class SealedStreams {
-  private final StreamHub hub;
+  private final int groupId;
   private final Tracer tracer;
   private final DecidedLog decided;
   private final GroupTimeline timeline;
+  private final Consensus consensus;
+  private final InputStreams sensors;
+  private final InputStreams links;
   private final Publication epochPublication;
 
-  /** By epoch. Those before {@link #finishedCount} have all their ticks published. */
-  private final List<InputSource> sources = new ArrayList<>();
-
-  private int finishedCount;
-  private long publishedEndTick;
-
-  /** The epoch of the newest published tick. No plan changes the revisions up to it. */
-  private long publishedEpoch = -1;
-
-  SealedStreams(StreamHub hub, Tracer tracer, DecidedLog decided, GroupTimeline timeline) {
-    this.hub = hub;
+  SealedStreams(
+      StreamHub hub,
+      Tracer tracer,
+      DecidedLog decided,
+      GroupTimeline timeline,
+      Consensus consensus) {
     this.tracer = tracer;
     this.decided = decided;
     this.timeline = timeline;
-    epochPublication = hub.publish(new int[] {timeline.getPlan().groupId()}, new EpochSource());
+    this.consensus = consensus;
+    groupId = timeline.getPlan().groupId();
+    sensors =
+        new InputStreams(
+            hub,
+            decided,
+            timeline,
+            revision -> revision.substations().stream().mapToInt(SubstationPlan::inputStreamId),
+            consensus::readSensors);
+    links =
+        new InputStreams(
+            hub,
+            decided,
+            timeline,
+            revision -> revision.delayedLinks().stream().mapToInt(DelayedLink::sealedStreamId),
+            decided::read);
+    epochPublication = hub.publish(new int[] {groupId}, new EpochSource());
   }
 
   /** Publishes the inputs of {@code revisions}, and no others. Without any, the group has ended. */
   void applyRevisions(List<GroupRevision> revisions) {
+    sensors.applyRevisions(revisions);
+    links.applyRevisions(revisions);
     if (revisions.isEmpty()) {
-      sources.forEach(source -> source.publication.close());
-      sources.clear();
-      finishedCount = 0;
       epochPublication.close();
-      return;
     }
-    while (finishedCount > 0
-        && sources.getFirst().endEpoch <= revisions.getFirst().epoch().number()) {
-      sources.removeFirst().publication.close();
-      finishedCount--;
-    }
-    Map<Long, InputSource> unplanned = new TreeMap<>();
-    while (!sources.isEmpty() && sources.getLast().firstEpoch > publishedEpoch) {
-      unplanned.put(sources.getLast().firstEpoch, sources.removeLast());
-    }
-    for (GroupRevision revision : revisions) {
-      if (revision.epoch().number() > publishedEpoch || sources.isEmpty()) {
-        addRevision(revision, unplanned);
-      }
-    }
-    sources.getLast().endEpoch = Long.MAX_VALUE;
-    unplanned.values().forEach(source -> source.publication.close());
   }
 
-  private void addRevision(GroupRevision revision, Map<Long, InputSource> unplanned) {
-    long epoch = revision.epoch().number();
-    int[] streamIds = revision.getSealedStreamIds().stream().mapToInt(Integer::intValue).toArray();
-    if (!sources.isEmpty()) {
-      if (Arrays.equals(sources.getLast().streamIds, streamIds)) {
-        return;
-      }
-      sources.getLast().endEpoch = epoch;
-    }
-    sources.add(
-        Objects.requireNonNullElseGet(
-            unplanned.remove(epoch), () -> new InputSource(epoch, streamIds)));
-  }
-
-  /** Sends the ticks that were released since the last call. Returns false if there are none. */
+  /** Sends what has become final. Returns true if further whole ticks are released. */
   boolean publishReleasedTicks() {
+    long previousSensorEndTick = sensors.getEndTick();
+    long sensorEndTick = timeline.limitToCertainTicks(consensus.findSensorEndTick());
+    if (sensorEndTick != previousSensorEndTick) {
+      tracer.recordRange(
+          EventKind.SEALED, groupId, previousSensorEndTick, sensorEndTick, Tracer.NO_PEER);
+      sensors.publishTicks(sensorEndTick);
+      epochPublication.sendFrames();
+    }
     long endTick = timeline.getReleasedEndTick();
-    if (endTick == publishedEndTick) {
+    if (endTick == links.getEndTick()) {
       return false;
     }
-    tracer.recordRange(
-        EventKind.SEALED, timeline.getPlan().groupId(), publishedEndTick, endTick, Tracer.NO_PEER);
-    publishedEndTick = endTick;
-    publishedEpoch = Math.max(publishedEpoch, decided.getEpochAt(endTick - 1).number());
-    int firstIndex = finishedCount;
-    while (finishedCount < sources.size()
-        && sources.get(finishedCount).endEpoch <= publishedEpoch) {
-      sources.get(finishedCount++).publication.finish();
+    // Links have an event of their own only if they are later than the sensor inputs.
+    if (links.getEndTick() < previousSensorEndTick) {
+      tracer.recordRange(
+          EventKind.SEALED,
+          LoggedInstance.getTraceId(groupId, SealRecord.Part.LINKS),
+          links.getEndTick(),
+          Math.min(endTick, previousSensorEndTick),
+          Tracer.NO_PEER);
     }
-    for (int index = firstIndex; index <= finishedCount && index < sources.size(); index++) {
-      sources.get(index).publication.sendFrames();
-    }
-    epochPublication.sendFrames();
+    links.publishTicks(endTick);
     return true;
   }
 
   void handleLoadedRecords() {
-    sources.forEach(source -> source.publication.sendFrames());
+    sensors.handleLoadedRecords();
+    links.handleLoadedRecords();
   }
 
   private final class EpochSource implements FrameSource {
     @Override
     public long getFirstTick() {
-      return Math.max(timeline.getFirstTick(), publishedEndTick - 1);
+      return Math.max(timeline.getFirstTick(), getEndTick() - 1);
     }
 
     @Override
     public long getEndTick() {
-      return publishedEndTick;
+      return sensors.getEndTick();
     }
 
     @Override
     public boolean readFrame(long tick, Frame target) {
       ActivationFrames.writeEpoch(tick, decided.getEpochAt(tick), target);
-      return tick >= getFirstTick() && tick < publishedEndTick;
-    }
-  }
-
-  /** The inputs of the ticks with epochs in [{@code firstEpoch}, {@code endEpoch}). */
-  private final class InputSource implements FrameSource {
-    final long firstEpoch;
-    final int[] streamIds;
-    final Publication publication;
-    long endEpoch = Long.MAX_VALUE;
-
-    /** Caches the first tick from {@link #firstEpoch} on, once that is known. */
-    private long activationTick = Epoch.NOT_ACTIVATED;
-
-    private final FrameBuilder builder = new FrameBuilder();
-    private final Value input = new Value();
-
-    InputSource(long firstEpoch, int[] streamIds) {
-      this.firstEpoch = firstEpoch;
-      this.streamIds = streamIds;
-      publication = hub.publish(streamIds, this);
-    }
-
-    @Override
-    public long getFirstTick() {
-      if (activationTick >= publishedEndTick) {
-        activationTick = decided.getFirstTickFrom(firstEpoch);
-      }
-      return Math.max(activationTick, timeline.getFirstTick());
-    }
-
-    @Override
-    public long getEndTick() {
-      return getFirstTick() == Epoch.NOT_ACTIVATED
-          ? 0
-          : Math.min(publishedEndTick, decided.getFirstTickFrom(endEpoch));
-    }
-
-    @Override
-    public boolean readFrame(long tick, Frame target) {
-      if (tick < getFirstTick()
-          || tick >= getEndTick()
-          || (builder.getFrame().getTick() != tick && !buildFrame(tick))) {
-        return false;
-      }
-      builder.exposeAs(target);
-      return true;
-    }
-
-    private boolean buildFrame(long tick) {
-      SealRecord sealed = decided.read(tick);
-      if (sealed == null) {
-        return false;
-      }
-      builder.startFrame(
-          tick,
-          Math.clamp(decided.getEmptyEndTick(tick), tick + 1, getEndTick()),
-          decided.getEpochAt(tick).number(),
-          streamIds.length);
-      for (int streamId : streamIds) {
-        sealed.readInput(streamId, input);
-        builder.addValue(input, 0, 0);
-      }
-      return true;
+      return tick >= getFirstTick() && tick < getEndTick();
     }
   }
 }

@@ -18,6 +18,9 @@ final class StoredGroup {
   final int groupId;
   final NavigableMap<Long, Logged> undecided = new TreeMap<>();
 
+  /** The estimates of {@link SealRecord.Part#LINKS}. */
+  final NavigableMap<Long, Logged> undecidedLinks = new TreeMap<>();
+
   /** Decided records without their inputs. Those before a gap lie in deleted segments. */
   final StoredRecords decided = new StoredRecords();
 
@@ -37,6 +40,7 @@ final class StoredGroup {
         base = newBase;
         decided.removeRecords(0, newBase.firstTick());
         undecided.headMap(newBase.firstTick()).clear();
+        undecidedLinks.headMap(newBase.firstTick()).clear();
       }
       case SealLogEntry.Estimated estimated -> addEstimate(estimated.estimate(), position);
       case SealLogEntry.Proposed copy -> addEstimate(copy.proposal().toEstimate(), position);
@@ -47,14 +51,7 @@ final class StoredGroup {
               new Estimate(advanced.round(), advanced.isVote(), sealed), advanced.position());
         }
       }
-      case SealLogEntry.Chosen chosen -> {
-        SealRecord sealed = findRecord(chosen.tick(), chosen.position());
-        if (sealed != null) {
-          undecided.remove(chosen.tick());
-
-          decided.addRecord(sealed, chosen.position(), RecordIndex.estimateBytes(sealed));
-        }
-      }
+      case SealLogEntry.Chosen chosen -> addDecision(chosen);
     }
   }
 
@@ -62,19 +59,41 @@ final class StoredGroup {
   long findLoggedEndTick(long tick) {
     long endTick = tick;
     for (Logged next; (next = undecided.get(endTick)) != null; ) {
-      endTick = next.estimate().sealRecord().getEndTick();
+      SealRecord sealed = next.estimate().sealRecord();
+      if (sealed.part() == SealRecord.Part.SENSORS && !undecidedLinks.containsKey(endTick)) {
+        break;
+      }
+      endTick = sealed.getEndTick();
     }
     return endTick;
   }
 
   private void addEstimate(Estimate estimate, long position) {
     hasRecords = true;
-    undecided.put(estimate.getTick(), new Logged(estimate, position));
+    boolean hasLinks = estimate.sealRecord().part() == SealRecord.Part.LINKS;
+    (hasLinks ? undecidedLinks : undecided).put(estimate.getTick(), new Logged(estimate, position));
   }
 
-  /** Returns the undecided record of {@code tick}, if it is the one at {@code position}. */
+  private void addDecision(SealLogEntry.Chosen chosen) {
+    var location = new RecordLocation(chosen.position(), chosen.linkPosition());
+    SealRecord sealed = findRecord(chosen.tick(), location.position());
+    if (sealed != null && location.hasLinkPart()) {
+      SealRecord links = findRecord(chosen.tick(), location.linkPosition());
+      sealed = links == null ? null : SealRecords.joinParts(sealed, links);
+    }
+    if (sealed != null) {
+      undecided.remove(chosen.tick());
+      undecidedLinks.remove(chosen.tick());
+      decided.addRecord(sealed, location, RecordIndex.estimateBytes(sealed));
+    }
+  }
+
+  /** Returns the undecided record of {@code tick} that is at {@code position}, if there is one. */
   private @Nullable SealRecord findRecord(long tick, long position) {
     Logged logged = undecided.get(tick);
+    if (logged == null || logged.position() != position) {
+      logged = undecidedLinks.get(tick);
+    }
     return logged != null && logged.position() == position ? logged.estimate().sealRecord() : null;
   }
 }

@@ -14,12 +14,13 @@ import org.jspecify.annotations.Nullable;
 final class StoredRecords {
   private static final int CHUNK_TICKS = 256;
 
-  /** A record without its inputs, and the position and size of the full one in the log. */
-  record Entry(SealRecord header, long position, int sizeBytes) {}
+  /** A record without its inputs, and the location and size of the full one in the log. */
+  record Entry(SealRecord header, RecordLocation location, int sizeBytes) {}
 
   /** The records that start at consecutive ticks. A size of 0 stands for none. */
   private static final class Chunk {
     final long[] positions = new long[CHUNK_TICKS];
+    final long[] linkPositions = new long[CHUNK_TICKS];
     final int[] sizesBytes = new int[CHUNK_TICKS];
   }
 
@@ -29,12 +30,13 @@ final class StoredRecords {
   private final NavigableMap<Long, SealRecord> headersByTick = new TreeMap<>();
 
   /** Replaces the records that start within {@code sealed}. */
-  void addRecord(SealRecord sealed, long position, int sizeBytes) {
+  void addRecord(SealRecord sealed, RecordLocation location, int sizeBytes) {
     long tick = sealed.tick();
     removeRecords(tick, sealed.getEndTick());
     int index = Math.floorMod(tick, CHUNK_TICKS);
     Chunk chunk = chunksByFirstTick.computeIfAbsent(tick - index, _ -> new Chunk());
-    chunk.positions[index] = position;
+    chunk.positions[index] = location.position();
+    chunk.linkPositions[index] = location.linkPosition();
     chunk.sizesBytes[index] = sizeBytes;
     if (sealed.extraTickCount() > 0 || sealed.hasEntries()) {
       headersByTick.put(tick, SealRecords.removeInputs(sealed));
@@ -67,7 +69,7 @@ final class StoredRecords {
     SealRecord header = headersByTick.get(tick);
     return new Entry(
         header != null ? header : SealRecord.createEmpty(tick, tick + 1),
-        chunk.positions[index],
+        new RecordLocation(chunk.positions[index], chunk.linkPositions[index]),
         chunk.sizesBytes[index]);
   }
 }

@@ -93,7 +93,8 @@ final class TickInputs {
         endOffsets[presentIndex++] = offset;
       }
     }
-    return new SealRecord(tick, presentStreamIds, endOffsets, sorted, null, null, 0, null);
+    return new SealRecord(
+        tick, presentStreamIds, endOffsets, sorted, null, null, 0, null, SealRecord.Part.WHOLE);
   }
 
   void clear() {

@@ -6,12 +6,11 @@ import io.bumpless.protocol.SealRecord;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One member's consensus instance for one tick. It has no leader, and does no I/O. {@code
- * specs/rounds.h} has the same rules.
+ * One member's consensus instance for one tick, or one part of it. It has no leader, and does no
+ * I/O. {@code specs/rounds.h} has the same rules.
  *
  * <p>Each member has one {@link Estimate} per round, and derives the next from those of a majority.
  * At most one record can get a majority's votes in a round. In the first, only the fast quorum
@@ -141,14 +140,14 @@ final class TickInstance {
    * Returns by when every member's estimate of this member's round should have arrived, or {@link
    * Long#MAX_VALUE} while no majority's has.
    */
-  long estimateRoundEndNs(Membership membership, ToLongFunction<String> delaysNs) {
+  long estimateRoundEndNs(Membership membership, Members members) {
     Estimate own = getOwnEstimate();
     int presentCount = 0;
     long lastSentNs = Long.MIN_VALUE;
     long maxDelayNs = 0;
     for (String gateway : membership.gateways()) {
       Held held = findHeld(gateway);
-      long delayNs = delaysNs.applyAsLong(gateway);
+      long delayNs = members.getDelayNs(gateway);
       if (own != null && held != null && held.estimate().round() == own.round()) {
         presentCount++;
         lastSentNs = Math.max(lastSentNs, held.timeNs() - delayNs);

@@ -1,14 +1,17 @@
 package io.bumpless.gateway.sealing;
 
 import io.bumpless.model.Timing;
-import io.bumpless.protocol.GroupMessage.Estimate;
+import io.bumpless.protocol.Epoch;
+import io.bumpless.protocol.GatewayAssignment.GroupRevision;
+import io.bumpless.protocol.GatewayAssignment.SubstationPlan;
 import io.bumpless.protocol.SealRecord;
+import io.bumpless.protocol.SealRecord.Part;
 import io.bumpless.runtime.trace.EventKind;
 import io.bumpless.runtime.trace.Tracer;
 
 /**
- * Builds this member's first estimate of each tick, in tick order: as soon as it has the inputs
- * that it waits for, or when the input wait has passed on its own clock.
+ * Builds this member's first estimate of each tick's sensor inputs and entries, in tick order: as
+ * soon as it has the inputs that it waits for, or when the input wait has passed on its own clock.
  *
  * <p>A record follows from the first estimates of a majority, so it has every input that reached a
  * majority in time, and one wrong clock refuses nothing.
@@ -20,7 +23,8 @@ final class TickStarter {
   /** The parts of a member that say what a record contains. */
   record RecordSources(
       InputCollector collector,
-      AwaitedInputs awaitedInputs,
+      InputSources substations,
+      LinkStarter links,
       InputAdmission admission,
       EntrySchedule entries) {}
 
@@ -65,29 +69,31 @@ final class TickStarter {
       if (!consensus.mayVote(nextTick)) {
         break;
       }
-      Estimate own = consensus.getOwnEstimate(nextTick);
+      SealRecord own = consensus.getOwnRecord(nextTick, Part.SENSORS);
       if (own == null) {
         Timing timing = timeline.getTiming(nextTick);
         sources.entries().announceEntries(nextTick, timing, nowNs);
         if (!consensus.hasCapacityFor(nextTick) || !startTick(timing, expiryUs, nowNs)) {
           break;
         }
-        own = consensus.getOwnEstimate(nextTick);
+        own = consensus.getOwnRecord(nextTick, Part.SENSORS);
       }
-      if (own != null && own.sealRecord().extraTickCount() > 0) {
+      if (own != null && own.extraTickCount() > 0) {
         break;
       }
     }
     Timing timing = timeline.getTiming(nextTick);
     long startUs = timing.getStartUs(nextTick);
-    boolean isDueAtStart = startUs > expiryUs && sources.awaitedInputs().areResolved(nextTick);
-    return isDueAtStart ? startUs : startUs + timing.inputWaitUs();
+    boolean isDueAtStart = startUs > expiryUs && areResolved(nextTick);
+    return Math.min(
+        isDueAtStart ? startUs : startUs + timing.inputWaitUs(),
+        sources.links().startLinks(decided.getEndTick(), nextTick, expiryUs, nowNs));
   }
 
   private boolean startTick(Timing timing, long expiryUs, long nowNs) {
     long tick = nextTick;
     TickInputs inputs = sources.collector().getInputs(tick);
-    boolean isResolved = sources.awaitedInputs().areResolved(tick);
+    boolean isResolved = areResolved(tick);
     long expiredEndTick = time.findExpiredEndTick(timing, expiryUs, nowNs);
     if (tick >= expiredEndTick && !(isResolved && hasBegun(inputs, timing, expiryUs))) {
       return false;
@@ -96,17 +102,38 @@ final class TickStarter {
     tracer.recordEvent(
         isResolved ? EventKind.PROPOSED : EventKind.PROPOSED_INCOMPLETE, groupId, tick);
     TickInputs accepted = sources.admission().selectAcceptedInputs(inputs);
-    SealRecord sealed = accepted.createRecord(tick);
+    SealRecord sealed =
+        accepted
+            .createRecord(tick)
+            .withPart(sources.links().hasLinks(tick) ? Part.SENSORS : Part.WHOLE);
     SealRecord entries = sources.entries().takeEntries(tick, nowNs);
     long rangeEndTick = sealed.isEmpty() ? findRangeEndTick(expiredEndTick) : tick;
     boolean isComplete = isResolved && accepted.getPresentCount() == inputs.getPresentCount();
     if (entries != null) {
-      consensus.startTick(
+      consensus.startInstance(
           sealed.withEntries(entries.outcome(), entries.attempt(), entries.change()), isComplete);
     } else if (rangeEndTick - tick >= MIN_RANGE_TICKS) {
-      consensus.startTick(SealRecord.createEmpty(tick, rangeEndTick), false);
+      consensus.startInstance(SealRecord.createEmpty(tick, rangeEndTick), false);
     } else {
-      consensus.startTick(sealed, isComplete);
+      consensus.startInstance(sealed, isComplete);
+    }
+    return true;
+  }
+
+  /** Returns true if each connected substation's input has arrived, for every possible epoch. */
+  private boolean areResolved(long tick) {
+    TickInputs inputs = sources.collector().getInputs(tick);
+    for (Epoch epoch : timeline.listPossibleEpochs(tick)) {
+      GroupRevision revision = timeline.findRevision(epoch);
+      if (revision == null || revision.substations().isEmpty()) {
+        return false;
+      }
+      for (SubstationPlan substation : revision.substations()) {
+        if (!inputs.isResolved(substation.inputStreamId())
+            && !sources.substations().isDisconnected(substation.inputStreamId())) {
+          return false;
+        }
+      }
     }
     return true;
   }
@@ -122,7 +149,9 @@ final class TickStarter {
   private long findRangeEndTick(long expiredEndTick) {
     long usedTick =
         Math.min(
-            sources.collector().findInputTick(nextTick),
+            Math.min(
+                sources.collector().findInputTick(nextTick),
+                sources.links().findInputTick(nextTick)),
             Math.min(
                 sources.entries().findEntryTick(nextTick),
                 consensus.findStartedTick(nextTick + 1)));

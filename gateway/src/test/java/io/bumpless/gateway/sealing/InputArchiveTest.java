@@ -124,7 +124,15 @@ class InputArchiveTest {
 
   private static SealRecord createRecord(long tick, int payload) {
     return new SealRecord(
-        tick, new int[] {5}, new int[] {1}, new byte[] {(byte) payload}, null, null, 0, null);
+        tick,
+        new int[] {5},
+        new int[] {1},
+        new byte[] {(byte) payload},
+        null,
+        null,
+        0,
+        null,
+        SealRecord.Part.WHOLE);
   }
 
   private void sealTick(long tick) {

@@ -37,22 +37,21 @@ class InputCollectorTest {
 
   @Test
   void linkIsStalledUntilItsProducerIsNearlyCurrent() {
-    InputCollector collector = createCollector();
-    collector.addInput(FIRST_TICK - 20, STREAM_ID, new Value());
+    stalledLinks.recordValue(STREAM_ID, FIRST_TICK - 20);
     assertThat(
             LongStream.range(FIRST_TICK, FIRST_TICK + 32)
                 .filter(tick -> !stalledLinks.isStalled(STREAM_ID, tick, 0)))
         .hasSize(2);
     assertThat(stalledLinks.isStalled(STREAM_ID, FIRST_TICK, FIRST_TICK - 1)).isFalse();
 
-    collector.addInput(FIRST_TICK - 1, STREAM_ID, new Value());
+    stalledLinks.recordValue(STREAM_ID, FIRST_TICK - 1);
     assertThat(stalledLinks.isStalled(STREAM_ID, FIRST_TICK, 0)).isFalse();
   }
 
   @Test
   void keepsInputsUpToTwoSecondsAheadAtAHighRate() {
     InputCollector collector = createCollector();
-    collector.setTiming(new Timing(100, 100_000, 0));
+    collector.advance(FIRST_TICK, FIRST_TICK, new Timing(100, 100_000, 0));
     collector.storeInput(FIRST_TICK + 200, STREAM_ID, new Value());
     collector.storeInput(FIRST_TICK + 201, STREAM_ID, new Value());
 
@@ -60,8 +59,8 @@ class InputCollectorTest {
   }
 
   private InputCollector createCollector() {
-    var collector = new InputCollector(budget, stalledLinks);
-    collector.advance(FIRST_TICK, FIRST_TICK);
+    var collector = new InputCollector(budget);
+    collector.advance(FIRST_TICK, FIRST_TICK, ScriptedManager.TIMING);
     return collector;
   }
 }

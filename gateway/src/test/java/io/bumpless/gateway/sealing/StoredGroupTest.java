@@ -20,7 +20,16 @@ class StoredGroupTest {
     long initialBytes = measureLiveBytes();
     for (int tick = 0; tick < recordCount; tick++) {
       addDecision(
-          new SealRecord(tick, new int[] {1}, new int[] {8}, new byte[8], null, null, 0, null),
+          new SealRecord(
+              tick,
+              new int[] {1},
+              new int[] {8},
+              new byte[8],
+              null,
+              null,
+              0,
+              null,
+              SealRecord.Part.WHOLE),
           tick);
     }
 
@@ -44,7 +53,9 @@ class StoredGroupTest {
         addDecision(sealed, position);
         expected.subMap(tick, endTick).clear();
         expected.put(
-            tick, new StoredRecords.Entry(sealed, position, RecordIndex.EMPTY_RECORD_BYTES));
+            tick,
+            new StoredRecords.Entry(
+                sealed, RecordLocation.ofWhole(position), RecordIndex.EMPTY_RECORD_BYTES));
       }
     }
 
@@ -58,7 +69,8 @@ class StoredGroupTest {
 
   private void addDecision(SealRecord sealed, long position) {
     group.applyEntry(SealLogEntry.Proposed.ofDecided(0, sealed), position);
-    group.applyEntry(new SealLogEntry.Chosen(0, sealed.tick(), position), position);
+    group.applyEntry(
+        new SealLogEntry.Chosen(0, sealed.tick(), position, RecordLocation.NO_POSITION), position);
   }
 
   private static long measureLiveBytes() {

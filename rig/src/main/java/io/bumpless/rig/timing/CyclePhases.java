@@ -55,6 +55,10 @@ final class CyclePhases {
 
   EventVisitor createVisitor(String node) {
     return (kind, id, tick, peer, unixUs) -> {
+      if (id < 0 && kind != EventKind.FRAGMENT_FINISHED) {
+        // Only their consumers wait for the decisions on delayed inputs.
+        return;
+      }
       switch (kind) {
         case VOTE_STARTED -> addTime(INPUTS_ROW, node, tick, unixUs);
         case SEALED -> addTime(SEAL_ROW, node, tick, unixUs);

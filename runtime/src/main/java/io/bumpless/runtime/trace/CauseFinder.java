@@ -93,6 +93,7 @@ final class CauseFinder {
                   isOfTask(other, PROPOSED, event)
                       || isOfTask(other, PROPOSED_INCOMPLETE, event)
                       || isOfTask(other, VOTE_COUNTED, event));
+      // Delayed links are proposed no earlier than the sensor inputs of their tick.
       case PROPOSED ->
           preferSameTick(event, findEarlier(event, other -> isInput(other, event)), SEALED);
       case DELAYED_INPUT_RECEIVED ->
@@ -165,7 +166,14 @@ final class CauseFinder {
   }
 
   private static boolean isInput(TraceEvent other, TraceEvent event) {
-    return isOfTask(other, INPUT_RECEIVED, event) || isOfTask(other, DELAYED_INPUT_RECEIVED, event);
+    boolean isSensorProposal =
+        other.id() == ~event.id()
+            && other.id() >= 0
+            && (isOfTick(other, PROPOSED, event.tick())
+                || isOfTick(other, PROPOSED_INCOMPLETE, event.tick()));
+    return isSensorProposal
+        || isOfTask(other, INPUT_RECEIVED, event)
+        || isOfTask(other, DELAYED_INPUT_RECEIVED, event);
   }
 
   private static boolean isOfTask(TraceEvent other, EventKind kind, TraceEvent event) {

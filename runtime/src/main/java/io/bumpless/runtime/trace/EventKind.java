@@ -12,7 +12,9 @@ public enum EventKind {
   INPUT_RECEIVED,
 
   /**
-   * A gateway has accepted a delayed input of the group {@code id}, from the producer {@code peer}.
+   * A gateway has accepted a delayed input of the group {@code ~id}, from the producer {@code
+   * peer}. The following events have that negative {@code id} too, where they concern delayed
+   * inputs.
    */
   DELAYED_INPUT_RECEIVED,
 
