@@ -40,6 +40,9 @@ final class RelocationPlanner {
    */
   private static final long STATE_BYTES_PER_SLOW_SECOND = 4 << 20;
 
+  /** Masking a stall costs a round trip between sites, so it counts this little by itself. */
+  private static final int OWN_RISK_DIVISOR = 4;
+
   /** The relocations that start together, and the hostings that they change, by stream. */
   record Batch(List<Relocation> relocations, Map<Integer, Hosting> hostings) {
     static final Batch EMPTY = new Batch(List.of(), Map.of());
@@ -92,7 +95,7 @@ final class RelocationPlanner {
             desired.transitions().isEmpty() ? null : Modes.createMode(overlap, observation));
     Map<String, SlowWorker> pairedWorkers = new HashMap<>();
     int maxCount = countFreeSlots(deployment);
-    for (SlowWorker worker : slowWorkers) {
+    for (SlowWorker worker : sortByRisk(slowWorkers, replacements)) {
       if (pairedWorkers.size() < maxCount && pairWorker(worker, spares, replacements)) {
         pairedWorkers.put(worker.name(), worker);
       }
@@ -116,6 +119,25 @@ final class RelocationPlanner {
                 spare -> getDelay(spare).meanUs() + getDelay(spare).errorUs())
             .thenComparing(Comparator.naturalOrder()));
     return sorted;
+  }
+
+  /** A cycle is late when two replicas stall together, so a worker with a slow peer comes first. */
+  private List<SlowWorker> sortByRisk(List<SlowWorker> workers, WorkerReplacements replacements) {
+    Map<SlowWorker, Long> risks = new HashMap<>();
+    for (SlowWorker worker : workers) {
+      long peerDelayUs =
+          replacements.listMovableTasks(worker.name()).stream()
+              .flatMap(task -> task.hosts().stream())
+              .distinct()
+              .filter(host -> !host.equals(worker.name()) && delays.containsKey(host))
+              .mapToLong(peer -> getDelay(peer).meanUs())
+              .sum();
+      risks.put(
+          worker, worker.latenessUs() * (worker.latenessUs() / OWN_RISK_DIVISOR + peerDelayUs));
+    }
+    return workers.stream()
+        .sorted(Comparator.comparingLong(worker -> -risks.getOrDefault(worker, 0L)))
+        .toList();
   }
 
   /** Moves of any kind count, so that relocations never add to a large repair. */

@@ -77,7 +77,11 @@ final class SlowWorkerDetector {
     if (provenUs > medianUs + minGainUs) {
       return Optional.of(
           new SlowWorker(
-              name, Cause.DELAYS, delay.meanUs() - medianUs, slowSeconds, provenUs - minGainUs));
+              name,
+              Cause.DELAYS,
+              delay.meanUs() - medianUs,
+              slowSeconds,
+              delay.meanUs() - delay.errorUs() - minGainUs));
     }
     // Stalls lengthen steps too, but those are judged above, where spares can be compared.
     boolean hasSlowSteps =

@@ -35,6 +35,12 @@ final class LatenessTracker {
   /** A smaller zone has no meaningful median, so its nodes are compared with all. */
   private static final int MIN_ZONE_NODES = 3;
 
+  /**
+   * The mean wait of an event that arrives in steal time. A real-time thread on a contended machine
+   * still wakes up early, so the probe alone shows a third of what its messages wait.
+   */
+  private static final long STOLEN_WAKEUP_US = 6_000;
+
   /** Fewer summaries give no useful standard error. */
   private static final int MIN_SUMMARY_COUNT = 5;
 
@@ -165,7 +171,10 @@ final class LatenessTracker {
     for (Sample sample : history.samples) {
       oneWayUs = Math.min(oneWayUs, sample.oneWayUs);
       for (TraceSummary summary : sample.summaries) {
-        secondWakeupsUs.add(summary.wakeupDelay().getMeanUs());
+        secondWakeupsUs.add(
+            Math.max(
+                summary.wakeupDelay().getMeanUs(),
+                summary.stealPermille() * STOLEN_WAKEUP_US / 1000));
         // A worker runs its fragments one after another, and a gateway syncs its votes together.
         Total taskMeans = summary.taskMeans();
         work =

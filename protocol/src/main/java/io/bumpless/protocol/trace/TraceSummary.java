@@ -8,6 +8,7 @@ import java.util.List;
  *
  * @param phases those with a sample
  * @param wakeupDelay the delays of the event loop's probes, each limited to a maximum
+ * @param stealPermille the share of the time in which the hypervisor withheld the machine's cores
  * @param tasks a bounded sample of the work that the node's peers do too, and that waits for no
  *     other node
  * @param taskMeans the mean duration of each of all its tasks
@@ -16,11 +17,12 @@ import java.util.List;
 public record TraceSummary(
     List<PhaseLatency> phases,
     Total wakeupDelay,
+    int stealPermille,
     List<Task> tasks,
     Total taskMeans,
     List<LateTick> lateTicks) {
   public static final TraceSummary EMPTY =
-      new TraceSummary(List.of(), Total.ZERO, List.of(), Total.ZERO, List.of());
+      new TraceSummary(List.of(), Total.ZERO, 0, List.of(), Total.ZERO, List.of());
 
   /** The sum of {@code count} durations. */
   public record Total(long sumUs, long count) {

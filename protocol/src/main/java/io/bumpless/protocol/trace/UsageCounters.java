@@ -18,4 +18,13 @@ public record UsageCounters(
     long machineBusyMs,
     long machineIoWaitMs,
     long machineStealMs,
-    long packetCount) {}
+    long packetCount) {
+
+  /**
+   * Returns the share of its cores' time that was stolen from the machine since {@code earlier}.
+   */
+  public int computeStealPermille(UsageCounters earlier) {
+    long coreUs = Math.max(1, (unixUs - earlier.unixUs) * coreCount);
+    return Math.clamp(1_000_000 * (machineStealMs - earlier.machineStealMs) / coreUs, 0, 1000);
+  }
+}

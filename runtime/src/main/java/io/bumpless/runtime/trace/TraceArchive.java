@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,6 +34,8 @@ public final class TraceArchive {
   private String segmentName = "";
   private long segmentOffset;
   private boolean hasFailed;
+  private @Nullable UsageCounters lastUsage;
+  private int stealPermille;
 
   /** Creates an archive of about {@code limitBytes}. It first uses {@code storage} in a write. */
   public TraceArchive(
@@ -44,8 +47,10 @@ public final class TraceArchive {
   }
 
   void appendBlock(TraceFile.Period period, TraceBlock block) {
-    ByteBuffer frame =
-        encoder.encodeFrame(new TraceFile.Entry(period, node, usageReader.get(), block));
+    UsageCounters usage = usageReader.get();
+    stealPermille = lastUsage == null ? 0 : usage.computeStealPermille(lastUsage);
+    lastUsage = usage;
+    ByteBuffer frame = encoder.encodeFrame(new TraceFile.Entry(period, node, usage, block));
     try {
       if (segmentName.isEmpty() || segmentOffset >= segmentBytes) {
         startSegment(period.fromUs());
@@ -61,6 +66,11 @@ public final class TraceArchive {
       }
       hasFailed = true;
     }
+  }
+
+  /** Returns the machine's share of steal time between the last two blocks. */
+  int getStealPermille() {
+    return stealPermille;
   }
 
   /** Reads the stored entries that overlap {@code period}, and skips what cannot be read. */

@@ -112,7 +112,7 @@ final class TraceService {
     if (archive != null) {
       archive.appendBlock(period, takeBlock(range));
     }
-    TraceSummary summary = summarizer.takeSummary();
+    TraceSummary summary = summarizer.takeSummary(archive == null ? 0 : archive.getStealPermille());
     return isIntact ? summary : TraceSummary.EMPTY;
   }
 

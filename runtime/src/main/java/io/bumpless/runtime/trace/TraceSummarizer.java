@@ -91,7 +91,7 @@ final class TraceSummarizer implements EventVisitor {
   }
 
   /** Returns the summary of the events since the previous call. */
-  TraceSummary takeSummary() {
+  TraceSummary takeSummary(int stealPermille) {
     List<TraceSummary.Task> tasks = new ArrayList<>();
     long meanSumUs = 0;
     for (Iterator<Task> iterator = tasksById.values().iterator(); iterator.hasNext(); ) {
@@ -111,6 +111,7 @@ final class TraceSummarizer implements EventVisitor {
         new TraceSummary(
             takePhases(),
             new Total(wakeupSumUs, wakeupCount),
+            stealPermille,
             List.copyOf(tasks.subList(0, Math.min(tasks.size(), MAX_REPORTED_TASKS))),
             new Total(meanSumUs, tasks.size()),
             List.copyOf(lateTicks.values()));
