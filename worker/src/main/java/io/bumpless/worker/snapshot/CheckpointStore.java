@@ -49,7 +49,7 @@ public final class CheckpointStore {
       new Int2ObjectHashMap<>();
   private final Map<String, Integer> snapshotCountsByFile = new HashMap<>();
   private final NavigableSet<String> tombstoneNames = new TreeSet<>();
-  private @Nullable List<WorkerReport.Checkpoint> report;
+  private final DigestIndex digests = new DigestIndex();
 
   private long generation;
   private boolean isVerified;
@@ -140,6 +140,7 @@ public final class CheckpointStore {
         entry != null && entry.getKey() < endTick;
         entry = snapshots.ceilingEntry(firstTick)) {
       snapshots.remove(entry.getKey());
+      digests.removeDigest(streamId, entry.getKey());
       releaseFile(entry.getValue().fileName());
     }
   }
@@ -184,19 +185,7 @@ public final class CheckpointStore {
 
   /** Returns every snapshot, grouped by tick. */
   public List<WorkerReport.Checkpoint> getReport() {
-    if (report == null) {
-      Map<Long, List<Stored>> snapshotsByTick = new TreeMap<>();
-      for (NavigableMap<Long, Stored> snapshots : snapshotsByStream.values()) {
-        snapshots.forEach(
-            (tick, stored) ->
-                snapshotsByTick.computeIfAbsent(tick, _ -> new ArrayList<>()).add(stored));
-      }
-      report = new ArrayList<>();
-      for (var entry : snapshotsByTick.entrySet()) {
-        report.add(createCheckpoint(entry.getKey(), entry.getValue()));
-      }
-    }
-    return report;
+    return digests.listCheckpoints();
   }
 
   /** Returns the selected snapshot, not yet opened, or null. */
@@ -245,7 +234,6 @@ public final class CheckpointStore {
 
   /** Adds the snapshots that {@code isValid} accepts by their position, and revokes the others. */
   void addFile(CheckpointFile.Index index, IntPredicate isValid) {
-    report = null;
     runOnDiskLane(() -> archive.addLiveFile(index));
     snapshotCountsByFile.put(index.name(), index.extents().size());
     for (int position = 0; position < index.extents().size(); position++) {
@@ -262,6 +250,7 @@ public final class CheckpointStore {
           snapshotsByStream
               .computeIfAbsent(extent.streamId(), _ -> new TreeMap<>())
               .put(extent.tick(), stored);
+      digests.putDigest(extent.streamId(), extent.tick(), stored.digest());
       if (replaced != null) {
         writeTombstone(replaced);
         releaseFile(replaced.fileName());
@@ -274,20 +263,11 @@ public final class CheckpointStore {
     }
   }
 
-  private static WorkerReport.Checkpoint createCheckpoint(long tick, List<Stored> snapshots) {
-    snapshots.sort(Comparator.comparingInt(stored -> stored.extent().streamId()));
-    return new WorkerReport.Checkpoint(
-        tick,
-        snapshots.stream().mapToInt(stored -> stored.extent().streamId()).toArray(),
-        snapshots.stream().mapToInt(Stored::digest).toArray());
-  }
-
   private NavigableMap<Long, Stored> getSnapshots(int streamId) {
     return snapshotsByStream.getOrDefault(streamId, Collections.emptyNavigableMap());
   }
 
   private void releaseFile(String name) {
-    report = null;
     if (snapshotCountsByFile.merge(name, -1, Integer::sum) == 0) {
       snapshotCountsByFile.remove(name);
       String prefix = TOMBSTONE_PREFIX + name + "-";
