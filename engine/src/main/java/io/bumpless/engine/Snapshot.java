@@ -1,5 +1,7 @@
 package io.bumpless.engine;
 
+import io.bumpless.engine.state.FrozenTable;
+import org.jspecify.annotations.Nullable;
 import io.bumpless.engine.state.FrozenTables;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
@@ -14,19 +16,23 @@ public final class Snapshot implements AutoCloseable {
   /** A copy cannot be interrupted by a safepoint, so it must be short. */
   private static final int MAX_COPY_BYTES = 256 << 10;
 
-  private final byte[] header;
-  private final FrozenTables tables;
+  /** The header, and also the records if there are no {@link #tables}. */
+  private final byte[] prefix;
 
-  /** The image offset of each table, then the size of the image. */
+  private final @Nullable FrozenTables tables;
+
+  /** The image offset of each frozen table, then the size of the image. */
   private final long[] offsets;
 
-  Snapshot(byte[] header, FrozenTables tables) {
-    this.header = header;
+  private volatile boolean isClosed;
+
+  Snapshot(byte[] prefix, @Nullable FrozenTables tables) {
+    this.prefix = prefix;
     this.tables = tables;
-    offsets = new long[tables.getLayout().getTables().size() + 1];
-    offsets[0] = header.length;
+    offsets = new long[tables == null ? 1 : tables.getLayout().getTables().size() + 1];
+    offsets[0] = prefix.length;
     for (int i = 1; i < offsets.length; i++) {
-      offsets[i] = offsets[i - 1] + tables.getTable(i - 1).getSizeBytes();
+      offsets[i] = offsets[i - 1] + getTable(i - 1).getSizeBytes();
     }
   }
 
@@ -36,7 +42,7 @@ public final class Snapshot implements AutoCloseable {
 
   /** Returns the memory that preserves overwritten data. Call it from the stepping thread. */
   public long getExtraBytes() {
-    return tables.getExtraBytes();
+    return tables == null ? 0 : tables.getExtraBytes();
   }
 
   /**
@@ -46,38 +52,47 @@ public final class Snapshot implements AutoCloseable {
    */
   public int read(long offset, ByteBuffer target) {
     Objects.checkIndex(offset, getSizeBytes() + 1);
-    if (!tables.tryAddReference()) {
+    if (tables == null ? isClosed : !tables.tryAddReference()) {
       return -1;
     }
     try {
       long end = Math.min(getSizeBytes(), offset + target.remaining());
-      if (offset < header.length) {
-        target.put(header, (int) offset, (int) (Math.min(end, header.length) - offset));
+      if (offset < prefix.length) {
+        target.put(prefix, (int) offset, (int) (Math.min(end, prefix.length) - offset));
       }
       for (int i = 0; i < offsets.length - 1; i++) {
         long tableEnd = Math.min(end, offsets[i + 1]);
         for (long start = Math.max(offset, offsets[i]); start < tableEnd; start += MAX_COPY_BYTES) {
           int sizeBytes = (int) Math.min(tableEnd - start, MAX_COPY_BYTES);
           MemorySegment part = MemorySegment.ofBuffer(target).asSlice(0, sizeBytes);
-          tables.getTable(i).read(start - offsets[i], part);
+          getTable(i).read(start - offsets[i], part);
           target.position(target.position() + sizeBytes);
         }
       }
       return (int) (end - offset);
     } finally {
-      tables.dropReference();
+      if (tables != null) {
+        tables.dropReference();
+      }
     }
   }
 
   /** Promises that no read below {@code offset} runs now or later, which saves memory. */
   public void release(long offset) {
     for (int i = 0; i < offsets.length - 1 && offsets[i] < offset; i++) {
-      tables.getTable(i).release(offset - offsets[i]);
+      getTable(i).release(offset - offsets[i]);
     }
   }
 
   @Override
   public void close() {
-    tables.close();
+    isClosed = true;
+    if (tables != null) {
+      tables.close();
+    }
+  }
+
+  private FrozenTable getTable(int tableIndex) {
+    return Objects.requireNonNull(tables).getTable(tableIndex);
   }
 }

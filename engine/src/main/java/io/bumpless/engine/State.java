@@ -12,6 +12,9 @@ import java.util.stream.LongStream;
  * thread uses it, except for {@link #close}.
  */
 public final class State implements AutoCloseable {
+  /** Copying this much costs less than preserving the writes of the next steps. */
+  private static final long MAX_COPIED_BYTES = 1024;
+
   private final TableSet tables;
   private Backoff backoff;
   private long historyHash;
@@ -61,15 +64,16 @@ public final class State implements AutoCloseable {
     this.historyHash = historyHash;
   }
 
-  /** Returns an image of the current content, without copying it. Call it between steps. */
+  /** Returns an image of the current content. Call it between steps. */
   public Snapshot openSnapshot() {
-    return openSnapshot(SnapshotPolicy.OVERWRITE_LOG);
+    return getSizeBytes() <= MAX_COPIED_BYTES
+        ? new Snapshot(tables.appendRecords(encodeHeader()), null)
+        : openSnapshot(SnapshotPolicy.OVERWRITE_LOG);
   }
 
+  /** Like the other overload, but it copies no record until a step overwrites it. */
   public Snapshot openSnapshot(SnapshotPolicy policy) {
-    ImageHeader header =
-        new ImageHeader(tables.getLayout(), tables.getRecordCounts(), backoff, historyHash);
-    return new Snapshot(header.encode(), tables.freeze(policy));
+    return new Snapshot(encodeHeader(), tables.freeze(policy));
   }
 
   /**
@@ -84,6 +88,11 @@ public final class State implements AutoCloseable {
   @Override
   public void close() {
     tables.close();
+  }
+
+  private byte[] encodeHeader() {
+    return new ImageHeader(tables.getLayout(), tables.getRecordCounts(), backoff, historyHash)
+        .encode();
   }
 
   TableSet getTables() {

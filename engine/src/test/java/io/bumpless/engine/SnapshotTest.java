@@ -1,5 +1,7 @@
 package io.bumpless.engine;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static io.bumpless.engine.TestComponents.copyRecords;
 import static io.bumpless.engine.TestComponents.createState;
 import static io.bumpless.engine.TestComponents.createValue;
@@ -79,8 +81,26 @@ class SnapshotTest {
   }
 
   @Test
-  void outlivesItsState() {
-    State state = createState(loadProbe("state_bytes=1048576"));
+  void copyOfASmallStateEqualsItsLoggedSnapshot() {
+    Instance instance = loadProbe("state_bytes=1024", "writes_per_tick=4");
+    try (State state = createState(instance);
+        Snapshot copied = state.openSnapshot();
+        Snapshot logged = state.openSnapshot(SnapshotPolicy.OVERWRITE_LOG)) {
+      runStep(instance, state, 0, createValue(1));
+
+      ByteBuffer actual = ByteBuffer.allocate((int) copied.getSizeBytes());
+      ByteBuffer expected = ByteBuffer.allocate((int) logged.getSizeBytes());
+      copied.read(0, actual);
+      logged.read(0, expected);
+      assertThat(actual.array()).isEqualTo(expected.array());
+      assertThat(copied.getExtraBytes()).isZero();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {64, 1 << 20})
+  void outlivesItsState(int stateBytes) {
+    State state = createState(loadProbe("state_bytes=" + stateBytes));
     byte[] expected = copyRecords(state);
     Snapshot snapshot = state.openSnapshot();
     state.close();

@@ -1,5 +1,8 @@
 package io.bumpless.engine.state;
 
+import java.util.Arrays;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import io.bumpless.engine.memory.NativeWords;
 import io.bumpless.engine.memory.ReferenceCounted;
 import java.util.ArrayList;
@@ -98,6 +101,21 @@ public final class TableSet extends ReferenceCounted {
       sum += table.getRecordCount() == 0 ? 0 : table.getWords().get(0);
     }
     return sum;
+  }
+
+  /** Returns {@code prefix}, followed by a copy of the records of each table. */
+  public byte[] appendRecords(byte[] prefix) {
+    byte[] bytes = Arrays.copyOf(prefix, Math.toIntExact(prefix.length + getSizeBytes()));
+    addReference();
+    int offset = prefix.length;
+    for (StoredTable table : tables) {
+      int sizeBytes = (int) table.getSizeBytes();
+      MemorySegment.copy(
+          table.getNativeWords().getSegment(), ValueLayout.JAVA_BYTE, 0, bytes, offset, sizeBytes);
+      offset += sizeBytes;
+    }
+    dropReference();
+    return bytes;
   }
 
   public void addObserver(WriteObserver observer) {
