@@ -284,6 +284,9 @@ public final class Fragment extends Job {
     if (isLive != (getBacklogTicks() <= (isLive ? maxLiveBacklogTicks : 0))) {
       isLive = !isLive;
       requireNonNull(cursor).setLive(isLive);
+      if (isLive) {
+        host.handleProgress();
+      }
     }
     if (nextTick >= endTick) {
       host.handleFragmentEnd(this);

@@ -26,6 +26,9 @@ public interface FragmentHost {
   /** {@code fragment} has stepped its last tick, so those of the next epoch may start. */
   void handleFragmentEnd(Fragment fragment);
 
+  /** Something has changed that the managers wait for. */
+  void handleProgress();
+
   /** This machine failed in the step of {@code replica} at {@code tick}. */
   void recordCrash(Replica replica, long tick);
 }

@@ -126,9 +126,14 @@ public final class ReplicaSet implements StreamListener, LiveStates, ReplicaDire
     services.outputLogs().trimLogs();
   }
 
-  /** Describes every replica to {@code status}. */
+  /** Describes the regions and their replicas to {@code status}. */
   public void collectStatus(StatusBuilder status) {
-    regions.values().forEach(status::addRegion);
+    status.addRegions(
+        regions.values(),
+        replica -> {
+          Member member = members.get(replica.getStreamId());
+          return member != null && member.replica == replica ? member.region : null;
+        });
     status.addPreparations(preparations);
   }
 

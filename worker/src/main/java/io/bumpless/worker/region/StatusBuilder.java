@@ -1,5 +1,7 @@
 package io.bumpless.worker.region;
 
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import io.bumpless.engine.State;
 import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.PreparationReport;
@@ -31,8 +33,7 @@ public final class StatusBuilder {
   private static final int MAX_FAILURE_COUNT = 8;
 
   private final ReplicaServices services;
-  private final Set<Replica> watchedReplicas;
-  private final Long2LongHashMap fragmentTicksByRegion;
+  private final Long2LongHashMap nextTicksByRegion;
   private final IntArrayList laggingStreamIds = new IntArrayList();
   private final IntArrayList statelessStreamIds = new IntArrayList();
   private final IntArrayList divergedStreamIds = new IntArrayList();
@@ -50,8 +51,7 @@ public final class StatusBuilder {
 
   public StatusBuilder(ReplicaServices services) {
     this.services = services;
-    watchedReplicas = services.watchList().findReplicas();
-    fragmentTicksByRegion = services.watchList().findNextTicks();
+    nextTicksByRegion = services.watchList().findNextTicks();
   }
 
   public WorkerReport.Status build(
@@ -89,37 +89,49 @@ public final class StatusBuilder {
         pendingArchiveSources);
   }
 
-  void addRegion(RegionRunner region) {
-    long nextTick = fragmentTicksByRegion.get(region.getPlan().regionId());
-    for (Replica replica : selectReplicas(region)) {
-      if (replica.getReplicaState() == ReplicaState.LIVE && replica.getPlan().halt() == null) {
-        nextTick = Math.min(nextTick, replica.getNextTick());
-      } else if (replica.getReplicaState() != ReplicaState.RETIRED) {
-        laggingStreamIds.addInt(replica.getStreamId());
+  /** {@code findRegion} returns null for a replica that is temporary or has left the worker. */
+  void addRegions(
+      Collection<RegionRunner> runners, Function<Replica, @Nullable RegionRunner> findRegion) {
+    for (Replica replica : services.watchList().findReplicas()) {
+      RegionRunner region = findRegion.apply(replica);
+      if (region != null && !needsAllReplicas(region)) {
+        addReplica(region, replica);
       }
-      addFaults(replica);
-      addLoadFailures(replica);
-      addHistory(region, replica);
-      addState(replica);
     }
-    regions.add(new ReplicaReport.Progress(region.getPlan().regionId(), nextTick));
-    region.getRecoveries().collectProgress(transfers);
-    if (region.isPlanApplied()) {
-      crashes.addAll(region.listCrashes());
+    for (RegionRunner region : runners) {
+      if (needsAllReplicas(region)) {
+        region.getReplicas().values().forEach(replica -> addReplica(region, replica));
+      }
+      int regionId = region.getPlan().regionId();
+      regions.add(new ReplicaReport.Progress(regionId, nextTicksByRegion.get(regionId)));
+      region.getRecoveries().collectProgress(transfers);
+      if (region.isPlanApplied()) {
+        crashes.addAll(region.listCrashes());
+      }
     }
   }
 
-  /** Returns some replicas of {@code region}, among them all that have something to report. */
-  private Collection<Replica> selectReplicas(RegionRunner region) {
-    Map<Integer, Replica> replicas = region.getReplicas();
-    if (!region.isPlanApplied()
-        || region.getPlan().comparedTick() != 0
-        || replicas.size() <= watchedReplicas.size()) {
-      return replicas.values();
+  /**
+   * A dispute that compares histories needs those of steady replicas too. Until a plan is applied, a
+   * replica may still be in a fragment of another region.
+   */
+  private static boolean needsAllReplicas(RegionRunner region) {
+    return region.getPlan().comparedTick() != 0 || !region.isPlanApplied();
+  }
+
+  private void addReplica(RegionRunner region, Replica replica) {
+    int regionId = region.getPlan().regionId();
+    if (replica.getReplicaState() != ReplicaState.LIVE || replica.getPlan().halt() != null) {
+      if (replica.getReplicaState() != ReplicaState.RETIRED) {
+        laggingStreamIds.addInt(replica.getStreamId());
+      }
+    } else if (replica.getNextTick() < nextTicksByRegion.get(regionId)) {
+      nextTicksByRegion.put(regionId, replica.getNextTick());
     }
-    return watchedReplicas.stream()
-        .filter(replica -> replicas.get(replica.getStreamId()) == replica)
-        .toList();
+    addFaults(replica);
+    addLoadFailures(replica);
+    addHistory(region, replica);
+    addState(replica);
   }
 
   private void addFaults(Replica replica) {
