@@ -1,11 +1,11 @@
 package io.bumpless.engine;
 
 import io.bumpless.engine.state.FrozenTable;
-import org.jspecify.annotations.Nullable;
 import io.bumpless.engine.state.FrozenTables;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An exact image of a {@link State} as of its opening: an {@link ImageHeader}, then the records.

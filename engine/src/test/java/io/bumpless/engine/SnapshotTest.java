@@ -1,7 +1,5 @@
 package io.bumpless.engine;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static io.bumpless.engine.TestComponents.copyRecords;
 import static io.bumpless.engine.TestComponents.createState;
 import static io.bumpless.engine.TestComponents.createValue;
@@ -23,6 +21,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SnapshotTest {
 

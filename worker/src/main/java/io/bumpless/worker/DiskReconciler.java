@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  * Makes this worker's snapshots match its assignment. A snapshot is deleted only because of a log
  * entry: a newer cut, a digest that it lacks, or a resolution. A missing one is copied back at
  * once, without waiting for the next checkpoint. The components are checked in slices between live
- * steps: the changed ones after each assignment, and all of them periodically.
+ * steps: the changed ones after each assignment, all of them after a snapshot was revoked, and the
+ * incomplete ones periodically.
  */
 final class DiskReconciler {
   private static final int SLICE_COMPONENT_COUNT = 256;
@@ -42,10 +43,11 @@ final class DiskReconciler {
   private final Runnable sliceAction = this::checkSlice;
   private final IntArrayQueue uncheckedIds = new IntArrayQueue();
 
-  /** The components for which a check has found a snapshot to copy. */
+  /** The components for which a check has found a snapshot to copy, or one still being written. */
   private final Set<Integer> incompleteIds = new TreeSet<>();
 
   private @Nullable Holdings holdings;
+  private long checkedRevocationCount;
   private final Map<Integer, Long> cutTicksByStream = new HashMap<>();
   private final Map<Integer, Long> candidateTicksByStream = new HashMap<>();
 
@@ -75,17 +77,19 @@ final class DiskReconciler {
     }
     store.raiseGeneration(newestGeneration);
     if (newHoldings.hasChanges) {
+      cutTicksByStream.keySet().retainAll(newHoldings.holdingsByStream.keySet());
       store.retainComponents(newHoldings.holdingsByStream::containsKey);
       archiveRepair.setAssignedStreams(newHoldings.holdingsByStream.keySet());
     }
     scheduleChecks(newHoldings.changedIds);
   }
 
-  /** Starts to check all components, unless a check is under way. */
+  /** Starts to check the components that may lack a snapshot, unless a check is under way. */
   void startPeriodicCheck() {
     if (holdings != null && uncheckedIds.isEmpty()) {
-      cutTicksByStream.keySet().retainAll(holdings.holdingsByStream.keySet());
-      scheduleChecks(holdings.streamIds);
+      boolean hasRevoked = store.getRevocationCount() != checkedRevocationCount;
+      checkedRevocationCount = store.getRevocationCount();
+      scheduleChecks(hasRevoked ? holdings.streamIds : new IntArrayList());
     }
   }
 
@@ -101,7 +105,7 @@ final class DiskReconciler {
       Holdings.Holding holding = current.holdingsByStream.get(uncheckedIds.pollInt());
       if (holding != null) {
         deleteSnapshotsBeforeCut(holding.plan());
-        if (!listMissingImages(holding.plan(), false).isEmpty()) {
+        if (!listMissingImages(holding.plan(), false).isEmpty() || isBeingWritten(holding.plan())) {
           incompleteIds.add(holding.plan().streamId());
         }
       }
@@ -143,6 +147,12 @@ final class DiskReconciler {
     return images;
   }
 
+  /** Such a base image may yet be discarded, or turn out to be wrong. */
+  private boolean isBeingWritten(WorkerAssignment.ComponentPlan plan) {
+    TransferMessage.Selector base = plan.baseImage();
+    return base != null && services.writer().isPending(base.streamId(), base.minTick());
+  }
+
   private void copyMissingImages(Holdings current) {
     Set<Integer> copyingIds = incompleteIds.isEmpty() ? Set.of() : replicas.findCopyingStreamIds();
     Map<Integer, List<WorkerAssignment.StoredImage>> imagesByRegion = new TreeMap<>();
@@ -152,9 +162,12 @@ final class DiskReconciler {
           holding == null
               ? List.of()
               : listMissingImages(holding.plan(), copyingIds.contains(streamId));
-      if (holding == null || images.isEmpty()) {
+      if (holding == null
+          || (images.isEmpty()
+              && !copyingIds.contains(streamId)
+              && !isBeingWritten(holding.plan()))) {
         incompleteIds.remove(streamId);
-      } else {
+      } else if (!images.isEmpty()) {
         imagesByRegion.computeIfAbsent(holding.regionId(), _ -> new ArrayList<>()).addAll(images);
       }
     }

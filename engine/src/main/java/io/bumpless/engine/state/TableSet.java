@@ -1,11 +1,11 @@
 package io.bumpless.engine.state;
 
-import java.util.Arrays;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import io.bumpless.engine.memory.NativeWords;
 import io.bumpless.engine.memory.ReferenceCounted;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,5 @@
 package io.bumpless.worker.region;
 
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import io.bumpless.engine.State;
 import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.PreparationReport;
@@ -19,10 +17,11 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.agrona.collections.IntArrayList;
 import org.agrona.collections.Long2LongHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Collects what managers need to know of a worker's replicas. It states facts; the manager judges
@@ -112,8 +111,8 @@ public final class StatusBuilder {
   }
 
   /**
-   * A dispute that compares histories needs those of steady replicas too. Until a plan is applied, a
-   * replica may still be in a fragment of another region.
+   * A dispute that compares histories needs those of steady replicas too. Until a plan is applied,
+   * a replica may still be in a fragment of another region.
    */
   private static boolean needsAllReplicas(RegionRunner region) {
     return region.getPlan().comparedTick() != 0 || !region.isPlanApplied();

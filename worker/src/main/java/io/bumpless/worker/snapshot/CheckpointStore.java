@@ -11,7 +11,6 @@ import io.bumpless.worker.scheduling.Pacer;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +51,7 @@ public final class CheckpointStore {
   private final DigestIndex digests = new DigestIndex();
 
   private long generation;
+  private long revocationCount;
   private boolean isVerified;
 
   public CheckpointStore(Environment environment) {
@@ -73,6 +73,11 @@ public final class CheckpointStore {
       }
       generation = newGeneration;
     }
+  }
+
+  /** Returns how many snapshots have been revoked or replaced since the start. */
+  public long getRevocationCount() {
+    return revocationCount;
   }
 
   public CheckpointArchive getArchive() {
@@ -282,6 +287,7 @@ public final class CheckpointStore {
   private void writeTombstone(Stored stored) {
     String name = stored.getTombstoneName();
     tombstoneNames.add(name);
+    revocationCount++;
     createEmptyFile(name);
   }
 
