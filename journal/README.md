@@ -10,6 +10,7 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Deciding delayed inputs apart from sensor inputs](delayed-inputs-apart.md)
 - [Hedged frames and leaderless sealing under real stalls](stalls-with-real-processes.md)
 - [Changing the members of a group](group-membership.md)
+- [How nodes learn of added, replaced and removed nodes](cluster-file-distribution.md)
 - [Refusing inputs, and keeping groups independent](bounded-backlog.md)
 - [Forward steps of a majority of gateway clocks](clock-steps.md)
 - [The result log](result-log.md)

@@ -10,12 +10,15 @@ import io.bumpless.protocol.api.ChangePreview;
 import io.bumpless.protocol.api.ChangeRequest;
 import io.bumpless.protocol.api.ChangeState;
 import io.bumpless.protocol.api.ChangeStatus;
+import io.bumpless.protocol.api.ClusterStatus;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DegradedNodesTest {
   private final ManagerFixture cluster = ManagerFixture.createRunning();
@@ -42,6 +45,32 @@ class DegradedNodesTest {
   }
 
   @Test
+  void replacesARemovedWorkerThatStillHasReplicas() {
+    assertThat(cluster.getHosts("filter-0")).contains("worker-0");
+
+    removeNode("worker-0");
+    cluster.runSeconds(3);
+    cluster.takeCheckpoint();
+    cluster.runSeconds(3);
+
+    assertThat(cluster.getHosts("filter-0")).hasSize(2).doesNotContain("worker-0");
+    cluster.applyChange("swap");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"worker-0", "gateway-0"})
+  void appliesAChangeAndReportsStatusBeforeARemovedNodeIsReplaced(String name) {
+    removeNode(name);
+
+    cluster.applyChange("swap");
+
+    assertThat(cluster.awaitResult(cluster.service.getStatus()).nodes())
+        .extracting(ClusterStatus.Node::name)
+        .contains("worker-1")
+        .doesNotContain(name);
+  }
+
+  @Test
   void changeAndPreviewWaitForWorkersThatReturnWithinTheRepairDelay() {
     var preview = growWhileOnlyADrainedWorkerIsUp();
 
@@ -63,6 +92,12 @@ class DegradedNodesTest {
     assertThat(preview).isDone();
     assertThat(preview.join().plan().refusals()).isNotEmpty();
     assertThat(cluster.getChange("grow").state()).isEqualTo(ChangeState.REFUSED);
+  }
+
+  /** A change may not name a removed worker. */
+  private void removeNode(String name) {
+    cluster.removeNode(name);
+    cluster.network.components.values().forEach(component -> component.nodes = List.of());
   }
 
   /** The drained worker inspects the new code, but cannot host it. */

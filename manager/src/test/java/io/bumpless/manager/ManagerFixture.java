@@ -49,6 +49,7 @@ final class ManagerFixture {
   final TestNetwork network = new TestNetwork(2);
   OperatorService service;
   private final List<Topology.Node> nodes = new ArrayList<>();
+  private final List<Topology.Node> removedNodes = new ArrayList<>();
   private Manager manager;
 
   /** Starts the nodes. Worker N is in zone N % 2. */
@@ -195,12 +196,19 @@ final class ManagerFixture {
     updateTopology();
   }
 
+  void removeNode(String name) {
+    crashNodes(name);
+    nodes.stream().filter(node -> node.name().equals(name)).forEach(removedNodes::add);
+    nodes.removeAll(removedNodes);
+    updateTopology();
+  }
+
   void updateTopology() {
     manager.updateTopology(getTopology());
   }
 
   Topology getTopology() {
-    return new Topology(List.copyOf(nodes), List.of());
+    return new Topology(List.copyOf(nodes), List.of(), List.copyOf(removedNodes));
   }
 
   void replaceLeader() {

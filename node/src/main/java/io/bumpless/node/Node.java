@@ -15,6 +15,7 @@ import io.bumpless.runtime.cluster.AddressCache;
 import io.bumpless.runtime.cluster.AddressFile;
 import io.bumpless.runtime.cluster.Cluster;
 import io.bumpless.runtime.cluster.ClusterDirectory;
+import io.bumpless.runtime.cluster.ClusterFileStore;
 import io.bumpless.runtime.cluster.ListenAddress;
 import io.bumpless.runtime.cluster.Member;
 import io.bumpless.runtime.host.RoleHost;
@@ -53,9 +54,17 @@ public final class Node implements Closeable {
   /** Starts the node {@code name} of a cluster. It has not caught up yet when this returns. */
   public static Node start(ClusterDirectory directory, String name, Path dataDirectory)
       throws IOException {
-    Cluster cluster = directory.readCluster();
-    Member self = cluster.getMember(name);
+    Cluster installed = directory.readCluster();
+    Member self = installed.getMember(name);
     Credential credential = directory.readCredential(name);
+    var store =
+        new ClusterFileStore(installed, directory.getClusterFile(), credential, dataDirectory);
+    Cluster cluster = store.getCluster();
+    if (!cluster.members().contains(self)) {
+      throw new IOException(
+          "revision %d of the cluster file has replaced or removed %s"
+              .formatted(cluster.getRevision(), name));
+    }
     AddressFile addressFile = new AddressFile(dataDirectory, AddressCache.getShared());
     addressFile.loadAddresses();
     RoleHost host = RoleHost.createNode(cluster, credential, dataDirectory);
@@ -72,9 +81,9 @@ public final class Node implements Closeable {
         case WORKER ->
             node.startGuarded(
                 new Worker(host.getEnvironment(), cluster.getTopology()), self, dataDirectory);
-        case MANAGER -> node.startManager(cluster, credential, dataDirectory);
+        case MANAGER -> node.startManager(store, credential, dataDirectory);
       }
-      host.followClusterFile(directory.getClusterFile(), node::updateCluster);
+      host.followCluster(store, node::updateCluster);
       host.execute(() -> node.saveAddressesPeriodically(addressFile));
     } catch (IOException | RuntimeException e) {
       node.close();
@@ -146,8 +155,9 @@ public final class Node implements Closeable {
     return new TracedRole(role, nodeRole, environment, archive);
   }
 
-  private void startManager(Cluster cluster, Credential credential, Path dataDirectory)
+  private void startManager(ClusterFileStore store, Credential credential, Path dataDirectory)
       throws IOException {
+    Cluster cluster = store.getCluster();
     Environment environment = host.getEnvironment();
     log = new RatisLog(environment, host, cluster, credential, dataDirectory);
     manager = new Manager(environment, cluster.getTopology(), log, ManagerSettings.DEFAULT);
@@ -155,6 +165,6 @@ public final class Node implements Closeable {
     Member self = cluster.getMember(environment.nodeName());
     InetSocketAddress address =
         new InetSocketAddress(ListenAddress.resolveHost(self.host()), self.httpPort());
-    apiServer = new ApiServer(address, cluster, credential, manager.createOperatorService(host));
+    apiServer = new ApiServer(address, store, credential, manager.createOperatorService(host));
   }
 }

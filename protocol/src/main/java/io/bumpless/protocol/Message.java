@@ -17,4 +17,5 @@ public sealed interface Message
         TraceReply,
         ArtifactMessage,
         SubstationRequest,
-        SubstationReply {}
+        SubstationReply,
+        ClusterFileMessage {}

@@ -1,6 +1,7 @@
 package io.bumpless.cli.cluster;
 
 import io.bumpless.cli.deployment.NodeAddCommand;
+import io.bumpless.cli.deployment.NodeRemoveCommand;
 import io.bumpless.cli.deployment.NodeReplaceCommand;
 import picocli.CommandLine.Command;
 
@@ -13,6 +14,7 @@ import picocli.CommandLine.Command;
       NodeStopCommand.class,
       NodeAddCommand.class,
       NodeReplaceCommand.class,
+      NodeRemoveCommand.class,
       DrainCommand.class,
       TrustDiskCommand.class,
       SafeToStopCommand.class

@@ -5,6 +5,7 @@ import io.bumpless.cli.CommandException;
 import io.bumpless.cli.ExitCode;
 import io.bumpless.cli.OutputOptions;
 import io.bumpless.cli.Text;
+import io.bumpless.cli.deployment.ClusterFileSync;
 import io.bumpless.cli.deployment.HostBundles;
 import io.bumpless.runtime.cluster.ClusterDirectory;
 import io.bumpless.runtime.security.CertificateAuthority.IssuedCertificate;
@@ -22,7 +23,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** The commands of the certificate authority. They use local files only. */
+/** The commands of the certificate authority. They need no running cluster. */
 @Command(name = "credential", description = "Issues, rotates, revokes and lists certificates.")
 public final class CredentialCommand {
   private static final int MAX_LIFETIME_DAYS = 3_650;
@@ -102,13 +103,20 @@ public final class CredentialCommand {
     }
     HostBundles.updateRevocations(directory);
     Path file = directory.getRevocationFile();
+    ClusterFileSync.Publication publication = ClusterFileSync.publishFiles(directory);
     output.printResult(
-        Map.of("revoked_serials", serials, "revocation_file", file.toString()),
+        Map.of(
+            "revoked_serials",
+            serials,
+            "revocation_file",
+            file.toString(),
+            "is_published",
+            publication.isPublished()),
         () ->
             serials.isEmpty() && !isResumed
                 ? name + " has no replaced certificate."
-                : "Revoked %d certificate(s) of %s. Copy %s to every other machine."
-                    .formatted(serials.size(), name, file));
+                : "Revoked %d certificate(s) of %s. %s"
+                    .formatted(serials.size(), name, publication.description()));
   }
 
   @Command(name = "list", description = "Lists every issued certificate.")

@@ -8,10 +8,9 @@ import io.bumpless.runtime.cluster.ClusterDirectory;
 import io.bumpless.runtime.cluster.Member;
 import io.bumpless.runtime.security.CertificateAuthority;
 import io.bumpless.runtime.security.CertificateAuthority.IssuedCertificate;
+import java.io.Closeable;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +18,7 @@ import picocli.CommandLine.Mixin;
 
 /**
  * Writes the next revision of the cluster file, and the credential of the machine that it
- * introduces. It uses local files only, so it works while no manager leads.
+ * introduces. It needs no leader, so it can replace the managers of a lost majority.
  */
 abstract class MembershipCommand implements Callable<Integer> {
   record Result(
@@ -28,7 +27,8 @@ abstract class MembershipCommand implements Callable<Integer> {
       int port,
       long revision,
       String clusterFile,
-      @Nullable String hostDirectory) {}
+      @Nullable String hostDirectory,
+      boolean isPublished) {}
 
   @Mixin MachineOptions machine;
   @Mixin private ClusterOptions clusterOptions;
@@ -41,15 +41,12 @@ abstract class MembershipCommand implements Callable<Integer> {
   public final Integer call() throws IOException {
     ClusterDirectory directory = clusterOptions.openDirectory();
     CertificateAuthority authority = directory.readAuthority();
-    try (FileChannel lock =
-        FileChannel.open(
-            directory.getAuthorityDirectory().resolve(".membership.lock"),
-            StandardOpenOption.CREATE,
-            StandardOpenOption.WRITE)) {
-      lock.lock();
+    try (Closeable _ = directory.lockMembership()) {
       Cluster cluster = directory.readCluster();
       Member member = createMember(cluster, authority.listCertificates());
       directory.writeMember(member);
+      String hostDirectory = updateBundles(directory, cluster, member);
+      ClusterFileSync.Publication publication = ClusterFileSync.publishFiles(directory);
       Result result =
           new Result(
               member.name(),
@@ -57,8 +54,9 @@ abstract class MembershipCommand implements Callable<Integer> {
               member.port(),
               member.revision(),
               directory.getClusterFile().toString(),
-              updateBundles(directory, cluster, member));
-      output.printResult(result, () -> formatResult(result));
+              hostDirectory,
+              publication.isPublished());
+      output.printResult(result, () -> formatResult(result, publication.description()));
     }
     return ExitCode.SUCCESS;
   }
@@ -79,12 +77,11 @@ abstract class MembershipCommand implements Callable<Integer> {
         .toString();
   }
 
-  private static String formatResult(Result result) {
-    return "Revision %d of the cluster file has %s at %s:%d.\n"
-            .formatted(result.revision, result.node, result.host, result.port)
+  private static String formatResult(Result result, String publication) {
+    return "Revision %d of the cluster file has %s at %s:%d. %s\n"
+            .formatted(result.revision, result.node, result.host, result.port, publication)
         + (result.hostDirectory == null
             ? "Start it with `bumpless node start " + result.node + "`."
-            : "Copy %s to every machine, and install %s as /etc/bumpless on %s."
-                .formatted(result.clusterFile, result.hostDirectory, result.host));
+            : "Install %s as /etc/bumpless on %s.".formatted(result.hostDirectory, result.host));
   }
 }

@@ -13,6 +13,9 @@ import picocli.CommandLine.Parameters;
 /** {@code bumpless node add}. */
 @Command(name = "add", description = "Add a worker or gateway to a running cluster.")
 public final class NodeAddCommand extends MembershipCommand {
+  static final String FIXED_MANAGER_COUNT_ERROR =
+      "the manager count is fixed; `bumpless node replace` moves a manager to another machine";
+
   @Parameters(index = "0", paramLabel = "ROLE", description = "worker or gateway.")
   private NodeRole role;
 
@@ -22,13 +25,15 @@ public final class NodeAddCommand extends MembershipCommand {
   @Override
   Member createMember(Cluster cluster, List<IssuedCertificate> certificates) {
     if (role == NodeRole.MANAGER) {
-      throw new CommandException(
-          ExitCode.INVALID_INPUT,
-          "the manager count is fixed; `bumpless node replace` moves a manager to another machine");
+      throw new CommandException(ExitCode.INVALID_INPUT, FIXED_MANAGER_COUNT_ERROR);
     }
-    if (cluster.members().stream().anyMatch(member -> member.name().equals(nodeName))) {
+    if (cluster.findMember(nodeName).isPresent()) {
       throw new CommandException(
           ExitCode.INVALID_INPUT, "the cluster already has a node " + nodeName);
+    }
+    if (cluster.isRemoved(nodeName)) {
+      throw new CommandException(
+          ExitCode.INVALID_INPUT, "a removed node had the name " + nodeName + "; choose another");
     }
     if (certificates.stream().anyMatch(each -> each.name().equals(nodeName) && !each.isRevoked())) {
       throw new CommandException(

@@ -29,9 +29,8 @@ public final class NodeReplaceCommand extends MembershipCommand {
   @Override
   Member createMember(Cluster cluster, List<IssuedCertificate> certificates) {
     Member previous =
-        cluster.members().stream()
-            .filter(member -> member.name().equals(nodeName))
-            .findFirst()
+        cluster
+            .findMember(nodeName)
             .orElseThrow(
                 () ->
                     new CommandException(

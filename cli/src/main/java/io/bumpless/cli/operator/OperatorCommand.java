@@ -62,7 +62,11 @@ public abstract class OperatorCommand implements Callable<Integer> {
     return Duration.ofSeconds(timeoutSeconds);
   }
 
-  private Credential readCredential(ClusterDirectory directory) {
+  protected final ClusterDirectory openDirectory() throws IOException {
+    return cluster.openDirectory();
+  }
+
+  protected final Credential readCredential(ClusterDirectory directory) {
     try {
       Credential credential = directory.readCredential(user);
       // A manager ends the handshake of such a certificate, which looks like an outage.

@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -132,10 +133,33 @@ final class ManagerConnections implements AutoCloseable {
               rejectingManagers
                   + " refused the client certificate, which is revoked or has expired");
         }
-        throw new NoAnswerException(describeFailures(lastFailures));
+        throw new NoAnswerException(
+            describeFailures(
+                "no manager leader answered within " + retryTimeout.toSeconds() + " s",
+                lastFailures));
       }
       sleep(RETRY_INTERVAL);
     }
+  }
+
+  /** Sends {@code call} once to each manager. Returns the successful responses, at least one. */
+  Map<String, byte[]> sendToAll(Call call) throws IOException {
+    Map<String, byte[]> bodiesByManager = new LinkedHashMap<>();
+    Map<String, String> failures = new TreeMap<>();
+    for (String manager : managerNames) {
+      try {
+        bodiesByManager.put(manager, sendToManager(manager, call, 0));
+      } catch (InterruptedIOException e) {
+        throw e;
+      } catch (IOException e) {
+        failures.put(manager, e.toString());
+      }
+    }
+    knownLeader = null;
+    if (bodiesByManager.isEmpty()) {
+      throw new NoAnswerException(describeFailures("no manager answered", failures));
+    }
+    return bodiesByManager;
   }
 
   <T> T getJson(String path, Duration serverTime, Class<T> type) throws IOException {
@@ -210,9 +234,8 @@ final class ManagerConnections implements AutoCloseable {
     return builder.method(call.method(), HttpRequest.BodyPublishers.ofByteArray(body));
   }
 
-  private String describeFailures(Map<String, String> lastFailures) {
-    StringBuilder message =
-        new StringBuilder("no manager leader answered within " + retryTimeout.toSeconds() + " s");
+  private static String describeFailures(String summary, Map<String, String> lastFailures) {
+    StringBuilder message = new StringBuilder(summary);
     lastFailures.forEach((name, cause) -> message.append("\n  " + name + ": " + cause));
     return message.toString();
   }

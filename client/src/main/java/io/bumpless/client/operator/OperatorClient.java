@@ -11,6 +11,7 @@ import io.bumpless.protocol.api.ChangePreview;
 import io.bumpless.protocol.api.ChangeRequest;
 import io.bumpless.protocol.api.ChangeState;
 import io.bumpless.protocol.api.ChangeStatus;
+import io.bumpless.protocol.api.ClusterFiles;
 import io.bumpless.protocol.api.ClusterStatus;
 import io.bumpless.protocol.api.ComponentStatus;
 import io.bumpless.protocol.api.CycleTiming;
@@ -21,6 +22,7 @@ import io.bumpless.protocol.api.RolloutRequest;
 import io.bumpless.protocol.api.RolloutStatus;
 import io.bumpless.protocol.api.SafeguardRequest;
 import io.bumpless.protocol.api.StopVerdict;
+import io.bumpless.protocol.http.ApiJson;
 import io.bumpless.protocol.http.ApiLimits;
 import io.bumpless.runtime.cluster.Cluster;
 import io.bumpless.runtime.cluster.Member;
@@ -53,6 +55,7 @@ public final class OperatorClient implements AutoCloseable {
 
   private static final Duration STOP_CHECK_TIME = Duration.ofMillis(1500);
   private static final Duration PLANNING_TIME = Duration.ofSeconds(5);
+  private static final Duration FILE_SYNC_TIME = Duration.ofSeconds(5);
   private static final Duration LARGE_RESPONSE_TIME = Duration.ofSeconds(10);
 
   private final ManagerConnections connections;
@@ -243,6 +246,17 @@ public final class OperatorClient implements AutoCloseable {
   public void trustDisk(String node) throws IOException {
     String path = "/nodes/" + encodeSegment(node) + "/trust-disk";
     connections.sendCall(Call.createEmpty("POST", path, Duration.ZERO));
+  }
+
+  /** Gives every manager those of {@code files} that are newer, and returns each one's files. */
+  public Map<String, ClusterFiles> exchangeClusterFiles(ClusterFiles files) throws IOException {
+    Map<String, ClusterFiles> filesByManager = new LinkedHashMap<>();
+    Call call = Call.createPost("/cluster-files", files, FILE_SYNC_TIME);
+    for (Map.Entry<String, byte[]> response : connections.sendToAll(call).entrySet()) {
+      filesByManager.put(
+          response.getKey(), ApiJson.readResponse(response.getValue(), ClusterFiles.class));
+    }
+    return filesByManager;
   }
 
   public Administration setSafeguard(SafeguardRequest request) throws IOException {

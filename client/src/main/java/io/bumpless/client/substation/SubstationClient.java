@@ -57,9 +57,9 @@ public final class SubstationClient implements AutoCloseable {
     return new SubstationClient(host, role, options);
   }
 
-  /** Rereads the cluster file every second, to reach gateways that are added or replaced. */
+  /** Follows this file and the gateways' copies of it, to reach added and replaced gateways. */
   public void followClusterFile(Path file) {
-    host.followClusterFile(file, _ -> {});
+    host.followClusterFile(file);
   }
 
   /** See {@link SubstationRole#addSubstation}. */

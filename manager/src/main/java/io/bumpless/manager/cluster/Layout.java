@@ -74,7 +74,10 @@ public final class Layout {
         before.components(), overlap.components(), component -> component.hosting().getHolders());
     countUses(before.groups(), overlap.groups(), GroupPlan::gateways);
     hasUnknownNodes =
-        topology.nodes().stream().filter(node -> useCountsByNode.containsKey(node.name())).count()
+        topology.listKnownNodes().stream()
+                .map(Topology.Node::name)
+                .filter(useCountsByNode::containsKey)
+                .count()
             < useCountsByNode.size();
   }
 

@@ -146,6 +146,7 @@ public final class NodeMonitor {
     Map<String, GatewayReport.Status> gateways = new LinkedHashMap<>();
     Set<String> currentNodes = new HashSet<>();
     Set<String> lostNodes = new HashSet<>();
+    topology.removedNodes().forEach(node -> lostNodes.add(node.name()));
     long commonRevision =
         nodes.values().stream()
             .filter(failures::isUp)
@@ -176,7 +177,7 @@ public final class NodeMonitor {
   /** Returns the revision of a node's cluster file, or -1 if it is down or another manager. */
   public long getClusterRevision(String node) {
     if (node.equals(environment.nodeName())) {
-      return topology.getRevision();
+      return environment.transport().getClusterRevision();
     }
     NodeState state = nodes.get(node);
     return state != null && failures.isUp(state) ? state.clusterRevision : -1;

@@ -53,7 +53,7 @@ final class RepairPlanner {
     eligibleWorkers.retainAll(usableWorkers);
     eligibleWorkers.removeAll(observation.lostNodes());
     desired.drainedNodes().forEach(eligibleWorkers::remove);
-    topology.nodes().forEach(node -> zonesByNode.put(node.name(), node.zone()));
+    topology.listKnownNodes().forEach(node -> zonesByNode.put(node.name(), node.zone()));
     eligibleZoneCount = countZones(eligibleWorkers);
   }
 

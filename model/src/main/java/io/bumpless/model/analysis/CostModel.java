@@ -59,8 +59,8 @@ public final class CostModel {
   private final long gatewayDelayUs;
 
   public CostModel(Topology topology) {
+    topology.listKnownNodes().forEach(node -> zonesByNode.put(node.name(), node.zone()));
     for (Topology.Node node : topology.nodes()) {
-      zonesByNode.put(node.name(), node.zone());
       if (node.role() == NodeRole.GATEWAY) {
         gatewayZones.add(node.zone());
       } else if (node.role() == NodeRole.WORKER) {

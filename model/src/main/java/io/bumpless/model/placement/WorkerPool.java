@@ -53,7 +53,7 @@ final class WorkerPool {
 
   WorkerPool(Placement placement, Mode mode) {
     Topology topology = placement.topology();
-    topology.nodes().forEach(node -> nodes.put(node.name(), node));
+    topology.listKnownNodes().forEach(node -> nodes.put(node.name(), node));
     hasLinks = !topology.links().isEmpty();
     maxLoadUs = CostModel.getMaxLoadUs(mode.timing());
     mode.tasks().forEach(task -> moveDemand(Demand.of(task), List.of(), task.hosts()));

@@ -5,6 +5,7 @@ import com.sun.net.httpserver.HttpsParameters;
 import com.sun.net.httpserver.HttpsServer;
 import io.bumpless.protocol.api.OperatorService;
 import io.bumpless.runtime.cluster.Cluster;
+import io.bumpless.runtime.cluster.ClusterFileStore;
 import io.bumpless.runtime.security.Credential;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -38,13 +39,17 @@ public final class ApiServer implements AutoCloseable {
 
   /** Starts to listen at {@code address}. */
   public ApiServer(
-      InetSocketAddress address, Cluster cluster, Credential credential, OperatorService service)
+      InetSocketAddress address,
+      ClusterFileStore store,
+      Credential credential,
+      OperatorService service)
       throws IOException {
-    origins = new ManagerOrigins(cluster);
+    origins = new ManagerOrigins(store.getCluster());
     List<Route> routes = new ArrayList<>(OperatorRoutes.createRoutes(service));
     routes.addAll(TransferRoutes.createRoutes(service, exchanges));
     routes.addAll(StateRoutes.createRoutes(service));
     routes.addAll(StatusPage.createRoutes(origins));
+    routes.add(ClusterFileRoutes.createRoute(store));
     routes.add(Metrics.createRoute(service, credential));
     // Every certificate of the cluster may connect, so that a refusal can state its cause.
     SSLContext sslContext = credential.createSslContext(_ -> true);

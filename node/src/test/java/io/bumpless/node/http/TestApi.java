@@ -1,6 +1,7 @@
 package io.bumpless.node.http;
 
 import io.bumpless.runtime.cluster.ClusterDirectory;
+import io.bumpless.runtime.cluster.ClusterFileStore;
 import io.bumpless.runtime.cluster.Member;
 import io.bumpless.runtime.security.Credential;
 import java.io.IOException;
@@ -25,7 +26,8 @@ final class TestApi implements AutoCloseable {
     server =
         new ApiServer(
             new InetSocketAddress(member.host(), member.httpPort()),
-            directory.readCluster(),
+            new ClusterFileStore(
+                directory.readCluster(), directory.getClusterFile(), credential, null),
             credential,
             manager.createService());
   }

@@ -4,37 +4,37 @@ import io.bumpless.model.NodeRole;
 import io.bumpless.model.Topology;
 import io.bumpless.model.file.DurableFiles;
 import java.io.IOException;
-import java.io.StringReader;
-import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
-import java.util.Properties;
+import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
  * The nodes of a cluster and their addresses: the content of the cluster file.
  *
  * @param authorityFingerprint identifies the certificate authority; empty in a file without it
+ * @param removedMembers the former nodes, each with the revision that has removed it
  */
 public record Cluster(
-    List<Member> members, List<Topology.Link> links, String authorityFingerprint) {
+    List<Member> members,
+    List<Topology.Link> links,
+    String authorityFingerprint,
+    List<Member> removedMembers) {
   public static final int FORMAT_VERSION = 1;
+  public static final String FILE_NAME = "cluster.properties";
 
   public Cluster {
     members = List.copyOf(members);
     links = List.copyOf(links);
+    removedMembers = List.copyOf(removedMembers);
     Set<String> names = new HashSet<>();
-    for (Member member : members) {
+    for (Member member : concatenate(members, removedMembers)) {
       if (!names.add(member.name())) {
         throw new IllegalArgumentException("node " + member.name() + " is listed twice");
       }
@@ -43,94 +43,43 @@ public record Cluster(
 
   /** Creates a cluster that has no certificate authority yet. */
   public Cluster(List<Member> members, List<Topology.Link> links) {
-    this(members, links, "");
+    this(members, links, "", List.of());
   }
 
-  /**
-   * Reads a cluster file. It has the format of {@link Properties}, which costs no start-up time.
-   */
   public static Cluster readFile(Path file) throws IOException {
-    Properties properties = new Properties();
+    String text = Files.readString(file);
     try {
-      properties.load(new StringReader(Files.readString(file).replace("\uFEFF", "")));
-      long version = getNumber(properties, "format_version");
-      if (version != FORMAT_VERSION) {
-        throw new IllegalArgumentException(
-            "format_version is " + version + "; this build reads version " + FORMAT_VERSION);
-      }
-      List<Member> members = new ArrayList<>();
-      for (String name : getText(properties, "nodes").split("\\s+", -1)) {
-        members.add(readMember(properties, name));
-      }
-      List<Topology.Link> links = new ArrayList<>();
-      while (properties.containsKey("link." + links.size() + ".delay_us")) {
-        String prefix = "link." + links.size();
-        links.add(
-            new Topology.Link(
-                getText(properties, prefix + ".first_zone"),
-                getText(properties, prefix + ".second_zone"),
-                getNumber(properties, prefix + ".delay_us")));
-      }
-      return new Cluster(members, links, properties.getProperty("authority_sha256", "").strip());
-    } catch (IllegalArgumentException e) {
+      return ClusterFileFormat.parseText(text);
+    } catch (IOException e) {
       throw new IOException(file + ": " + e.getMessage(), e);
     }
   }
 
   public void writeFile(Path file) throws IOException {
-    List<String> lines = new ArrayList<>();
-    lines.add("format_version=" + FORMAT_VERSION);
-    if (!authorityFingerprint.isEmpty()) {
-      lines.add("authority_sha256=" + authorityFingerprint);
-    }
-    lines.add("nodes=" + members.stream().map(Member::name).collect(Collectors.joining(" ")));
-    for (Member member : members) {
-      String prefix = "node." + member.name();
-      lines.add("");
-      lines.add(prefix + ".role=" + member.role().name().toLowerCase(Locale.ROOT));
-      if (member.revision() != 0) {
-        // These optional keys precede required ones, so a truncated copy cannot lack only them.
-        lines.add(prefix + ".revision=" + member.revision());
-        lines.add(
-            prefix
-                + ".revoked_serials="
-                + member.revokedSerials().stream()
-                    .map(serial -> serial.toString(16))
-                    .collect(Collectors.joining(" ")));
-      }
-      lines.add(prefix + ".zone=" + member.zone());
-      lines.add(prefix + ".memory_bytes=" + member.memoryBytes());
-      lines.add(prefix + ".host=" + member.host());
-      lines.add(prefix + ".port=" + member.port());
-      if (member.role() == NodeRole.MANAGER) {
-        lines.add(prefix + ".raft_port=" + member.raftPort());
-        lines.add(prefix + ".http_port=" + member.httpPort());
-      }
-    }
-    for (int index = 0; index < links.size(); index++) {
-      lines.add("");
-      lines.add("link." + index + ".first_zone=" + links.get(index).firstZone());
-      lines.add("link." + index + ".second_zone=" + links.get(index).secondZone());
-      lines.add("link." + index + ".delay_us=" + links.get(index).delayUs());
-    }
     DurableFiles.writeFile(
-        file, (String.join("\n", lines) + "\n").getBytes(StandardCharsets.UTF_8));
+        file, ClusterFileFormat.formatText(this).getBytes(StandardCharsets.UTF_8));
+  }
+
+  public Optional<Member> findMember(String name) {
+    return members.stream().filter(member -> member.name().equals(name)).findFirst();
   }
 
   public Member getMember(String name) {
-    return members.stream()
-        .filter(member -> member.name().equals(name))
-        .findFirst()
+    return findMember(name)
         .orElseThrow(() -> new IllegalArgumentException("the cluster has no node " + name));
+  }
+
+  public boolean isRemoved(String name) {
+    return removedMembers.stream().anyMatch(member -> member.name().equals(name));
   }
 
   public List<Member> getMembers(NodeRole role) {
     return members.stream().filter(member -> member.role() == role).toList();
   }
 
-  /** Returns a number that grows with each added or replaced node. */
+  /** Returns a number that grows with each added, replaced or removed node. */
   public long getRevision() {
-    return getTopology().getRevision();
+    return listKnownMembers().stream().mapToLong(Member::revision).max().orElse(0);
   }
 
   /** Returns this cluster with {@code member} added, or in place of the node with its name. */
@@ -138,80 +87,74 @@ public record Cluster(
     Map<String, Member> membersByName = new LinkedHashMap<>();
     members.forEach(each -> membersByName.put(each.name(), each));
     membersByName.put(member.name(), member);
-    return new Cluster(List.copyOf(membersByName.values()), links, authorityFingerprint);
+    return new Cluster(
+        List.copyOf(membersByName.values()), links, authorityFingerprint, removedMembers);
+  }
+
+  /** Returns the next revision, which lacks the node {@code name}. */
+  public Cluster withoutMember(String name) {
+    List<Member> removals =
+        concatenate(removedMembers, List.of(getMember(name).withRevision(getRevision() + 1)));
+    return new Cluster(
+        members.stream().filter(member -> !member.name().equals(name)).toList(),
+        links,
+        authorityFingerprint,
+        removals);
+  }
+
+  /**
+   * Returns the revision {@code newer}, with this one's entries of the nodes that it has not
+   * replaced. Their addresses may be edited for this machine.
+   */
+  Cluster withUpdates(Cluster newer) {
+    List<Member> merged =
+        newer.members.stream()
+            .map(
+                member ->
+                    findMember(member.name())
+                        .filter(own -> own.revision() == member.revision())
+                        .orElse(member))
+            .toList();
+    return new Cluster(merged, links, authorityFingerprint, newer.removedMembers);
+  }
+
+  /** Throws if {@code successor} changes a role or the managers, or drops a node unrecorded. */
+  void checkSuccessor(Cluster successor) throws IOException {
+    for (NodeRole role : NodeRole.values()) {
+      List<String> oldNames = getTopology().getNames(role);
+      List<String> newNames = successor.getTopology().getNames(role);
+      Set<String> lostNames = new HashSet<>(oldNames);
+      newNames.forEach(lostNames::remove);
+      boolean isValid =
+          role == NodeRole.MANAGER
+              ? lostNames.isEmpty() && newNames.size() == oldNames.size()
+              : lostNames.stream().allMatch(successor::isRemoved);
+      if (!isValid) {
+        throw new IOException(
+            "the nodes with role=%s cannot change from %s to %s"
+                .formatted(role, oldNames, newNames));
+      }
+    }
   }
 
   public Topology getTopology() {
-    return new Topology(
-        members.stream()
-            .map(
-                each ->
-                    new Topology.Node(
-                        each.name(), each.role(), each.zone(), each.memoryBytes(), each.revision()))
-            .toList(),
-        links);
+    return new Topology(convertToNodes(members), links, convertToNodes(removedMembers));
   }
 
-  private static Member readMember(Properties properties, String name) {
-    String prefix = "node." + name;
-    String roleName = getText(properties, prefix + ".role");
-    NodeRole role =
-        Arrays.stream(NodeRole.values())
-            .filter(each -> each.name().equalsIgnoreCase(roleName))
-            .findFirst()
-            .orElseThrow(
-                () ->
-                    new IllegalArgumentException(
-                        prefix + ".role=" + roleName + " is not manager, gateway or worker"));
-    boolean isManager = role == NodeRole.MANAGER;
-    return new Member(
-        name,
-        role,
-        getText(properties, prefix + ".zone"),
-        getNumber(properties, prefix + ".memory_bytes"),
-        getText(properties, prefix + ".host"),
-        getPort(properties, prefix + ".port"),
-        isManager ? getPort(properties, prefix + ".raft_port") : 0,
-        isManager ? getPort(properties, prefix + ".http_port") : 0,
-        properties.containsKey(prefix + ".revision")
-            ? getNumber(properties, prefix + ".revision")
-            : 0,
-        getSerials(properties, prefix + ".revoked_serials"));
+  List<Member> listKnownMembers() {
+    return concatenate(members, removedMembers);
   }
 
-  private static List<BigInteger> getSerials(Properties properties, String key) {
-    String text = properties.getProperty(key, "");
-    if (!text.matches("[0-9a-fA-F\\s]*")) {
-      throw new IllegalArgumentException(
-          key + "=" + text + " is not a list of hexadecimal numbers");
-    }
-    return Stream.of(text.split("\\s+", -1))
-        .filter(serial -> !serial.isEmpty())
-        .map(serial -> new BigInteger(serial, 16))
+  private static List<Topology.Node> convertToNodes(List<Member> members) {
+    return members.stream()
+        .map(
+            each ->
+                new Topology.Node(
+                    each.name(), each.role(), each.zone(), each.memoryBytes(), each.revision()))
         .toList();
   }
 
-  private static String getText(Properties properties, String key) {
-    String text = properties.getProperty(key, "").strip();
-    if (text.isEmpty()) {
-      throw new IllegalArgumentException(key + " is missing");
-    }
-    return text;
-  }
-
-  private static long getNumber(Properties properties, String key) {
-    String text = getText(properties, key);
-    if (!text.matches("[0-9]{1,18}")) {
-      throw new IllegalArgumentException(key + "=" + text + " is not a non-negative integer");
-    }
-    return Long.parseLong(text);
-  }
-
-  private static int getPort(Properties properties, String key) {
-    long port = getNumber(properties, key);
-    if (port < 1 || port > 65_535) {
-      throw new IllegalArgumentException(key + "=" + port + " is outside [1, 65535]");
-    }
-    return (int) port;
+  private static List<Member> concatenate(List<Member> first, List<Member> second) {
+    return Stream.concat(first.stream(), second.stream()).toList();
   }
 }

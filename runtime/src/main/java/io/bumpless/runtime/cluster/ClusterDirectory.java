@@ -6,10 +6,14 @@ import io.bumpless.runtime.security.CertificateAuthority;
 import io.bumpless.runtime.security.Credential;
 import io.bumpless.runtime.security.Identity;
 import io.bumpless.runtime.security.RevocationList;
+import java.io.Closeable;
 import java.io.IOException;
 import java.math.BigInteger;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -44,7 +48,7 @@ public record ClusterDirectory(Path path) {
     for (Identity identity : identities) {
       issueCredential(authority, cluster, identity, CertificateAuthority.CREDENTIAL_LIFETIME);
     }
-    new Cluster(cluster.members(), cluster.links(), readAuthorityFingerprint(cluster))
+    new Cluster(cluster.members(), cluster.links(), readAuthorityFingerprint(cluster), List.of())
         .writeFile(getClusterFile());
   }
 
@@ -77,7 +81,34 @@ public record ClusterDirectory(Path path) {
     for (BigInteger serial : member.revokedSerials()) {
       revokeCertificate(serial);
     }
-    cluster.writeFile(getClusterFile());
+    writeSignedCluster(cluster);
+  }
+
+  /** Revokes the certificates of the node {@code name}, and then drops it from the cluster file. */
+  public void removeMember(String name) throws IOException {
+    for (CertificateAuthority.IssuedCertificate issued : readAuthority().listCertificates()) {
+      if (issued.name().equals(name)) {
+        revokeCertificate(new BigInteger(issued.serial(), 16));
+      }
+    }
+    writeSignedCluster(readCluster().withoutMember(name));
+  }
+
+  /** Waits until no other command edits the nodes. Only the authority's machine can. */
+  public Closeable lockMembership() throws IOException {
+    checkAuthorityExists();
+    FileChannel channel =
+        FileChannel.open(
+            getAuthorityDirectory().resolve(".membership.lock"),
+            StandardOpenOption.CREATE,
+            StandardOpenOption.WRITE);
+    try {
+      channel.lock();
+    } catch (IOException | RuntimeException e) {
+      channel.close();
+      throw e;
+    }
+    return channel;
   }
 
   /** Revokes a certificate for every process that uses a credential of this directory. */
@@ -100,9 +131,7 @@ public record ClusterDirectory(Path path) {
   }
 
   public CertificateAuthority readAuthority() throws IOException {
-    if (!Files.isDirectory(getAuthorityDirectory())) {
-      throw new IOException("there is no certificate authority at " + getAuthorityDirectory());
-    }
+    checkAuthorityExists();
     return CertificateAuthority.readDirectory(getAuthorityDirectory());
   }
 
@@ -111,7 +140,7 @@ public record ClusterDirectory(Path path) {
   }
 
   public Path getClusterFile() {
-    return path.resolve("cluster.properties");
+    return path.resolve(Cluster.FILE_NAME);
   }
 
   public Path getAuthorityDirectory() {
@@ -130,6 +159,17 @@ public record ClusterDirectory(Path path) {
 
   public Path getDataDirectory(String nodeName) {
     return path.resolve("data").resolve(nodeName);
+  }
+
+  private void checkAuthorityExists() throws IOException {
+    if (!Files.isDirectory(getAuthorityDirectory())) {
+      throw new IOException("there is no certificate authority at " + getAuthorityDirectory());
+    }
+  }
+
+  private void writeSignedCluster(Cluster cluster) throws IOException {
+    String text = readAuthority().signText(ClusterFileFormat.formatText(cluster));
+    DurableFiles.writeFile(getClusterFile(), text.getBytes(StandardCharsets.UTF_8));
   }
 
   private Credential issueCredential(

@@ -11,7 +11,7 @@ import java.util.List;
  * @param host the name or address that peers connect to, and on which the node listens
  * @param port for other nodes and substation clients
  * @param raftPort like {@code httpPort}, 0 unless the node is a manager
- * @param revision the revision of the cluster file that added or last replaced the node
+ * @param revision the revision of the cluster file that added, last replaced or removed the node
  * @param revokedSerials the certificates of the machines that this one replaces. They are in the
  *     cluster file, so that no process accepts both the old machine and the new one.
  */
@@ -50,6 +50,11 @@ public record Member(
       int raftPort,
       int httpPort) {
     this(name, role, zone, memoryBytes, host, port, raftPort, httpPort, 0, List.of());
+  }
+
+  Member withRevision(long newRevision) {
+    return new Member(
+        name, role, zone, memoryBytes, host, port, raftPort, httpPort, newRevision, revokedSerials);
   }
 
   /** Returns the ports on which the node listens. */

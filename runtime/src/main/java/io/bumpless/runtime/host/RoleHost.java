@@ -6,7 +6,8 @@ import io.bumpless.runtime.PathCounter;
 import io.bumpless.runtime.Role;
 import io.bumpless.runtime.Storage;
 import io.bumpless.runtime.cluster.Cluster;
-import io.bumpless.runtime.cluster.ClusterFileWatcher;
+import io.bumpless.runtime.cluster.ClusterFileExchange;
+import io.bumpless.runtime.cluster.ClusterFileStore;
 import io.bumpless.runtime.cluster.Member;
 import io.bumpless.runtime.security.Credential;
 import io.bumpless.runtime.security.Identity;
@@ -114,16 +115,25 @@ public final class RoleHost implements Executor, AutoCloseable {
     return environment;
   }
 
+  /** Like {@link #followCluster}, for a process that stores nothing. */
+  public void followClusterFile(Path file) {
+    followCluster(new ClusterFileStore(initialCluster, file, credential, null), _ -> {});
+  }
+
   /**
-   * Rereads the cluster file every second, and adopts added and replaced nodes. A node that has
-   * been replaced stops.
+   * Keeps {@code store} up to date with its files and with peers, and adopts each newer revision. A
+   * node that has been replaced or removed stops.
    *
    * @param listener takes each newer revision, on the role's event loop
    */
-  public void followClusterFile(Path file, Consumer<Cluster> listener) {
-    var watcher = new ClusterFileWatcher(file, initialCluster);
-    threads.scheduleFileReload(
-        () -> watcher.readNewerRevision().ifPresent(cluster -> adoptCluster(cluster, listener)));
+  public void followCluster(ClusterFileStore store, Consumer<Cluster> listener) {
+    store.setListener(cluster -> adoptCluster(cluster, listener));
+    threads.scheduleFileReload(store::reloadFiles);
+    execute(
+        () -> {
+          var exchange = new ClusterFileExchange(environment, store, threads.connector());
+          roleLoop.setInterceptor(exchange::handleMessage);
+        });
   }
 
   /** Starts {@code role}, and returns once a node's port is open. */
@@ -193,17 +203,17 @@ public final class RoleHost implements Executor, AutoCloseable {
   }
 
   private void adoptCluster(Cluster cluster, Consumer<Cluster> listener) {
-    for (Member initial : initialCluster.members()) {
-      if (initial.name().equals(environment.nodeName())
-          && cluster.getMember(initial.name()).revision() != initial.revision()) {
-        termination.completeExceptionally(
-            new IllegalStateException(
-                "revision "
-                    + cluster.getRevision()
-                    + " of the cluster file has replaced "
-                    + initial.name()));
-        return;
-      }
+    String name = environment.nodeName();
+    if (credential.identity().kind().isNode()
+        && cluster
+            .findMember(name)
+            .filter(self -> self.revision() == initialCluster.getMember(name).revision())
+            .isEmpty()) {
+      termination.completeExceptionally(
+          new IllegalStateException(
+              "revision %d of the cluster file has replaced or removed %s"
+                  .formatted(cluster.getRevision(), name)));
+      return;
     }
     transport.updateCluster(cluster);
     execute(() -> listener.accept(cluster));

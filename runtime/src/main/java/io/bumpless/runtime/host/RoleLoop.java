@@ -2,6 +2,7 @@ package io.bumpless.runtime.host;
 
 import static java.util.Objects.requireNonNull;
 
+import io.bumpless.protocol.ClusterFileMessage;
 import io.bumpless.protocol.Message;
 import io.bumpless.runtime.Role;
 import io.bumpless.runtime.Scheduler;
@@ -18,6 +19,7 @@ import java.util.concurrent.LinkedTransferQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,10 +37,12 @@ final class RoleLoop implements Scheduler {
   private static final int OVERRUN_THREAD_COUNT = 16;
 
   /** A class, because creating a lambda is a native call without the optimizing compiler. */
-  private record Delivery(Role role, String sender, Message message) implements Runnable {
+  private record Delivery(RoleLoop loop, String sender, Message message) implements Runnable {
     @Override
     public void run() {
-      role.handleMessage(sender, message);
+      if (!loop.interceptor.test(sender, message)) {
+        requireNonNull(loop.role).handleMessage(sender, message);
+      }
     }
   }
 
@@ -48,6 +52,8 @@ final class RoleLoop implements Scheduler {
   private final Runnable turnFinisher = this::finishTurn;
   private @Nullable Role role;
   private Runnable flusher = () -> {};
+  private BiPredicate<String, Message> interceptor =
+      (_, message) -> message instanceof ClusterFileMessage;
   private boolean isTurnOpen;
   private int consecutiveSliceCount;
 
@@ -86,9 +92,16 @@ final class RoleLoop implements Scheduler {
     openTurn();
   }
 
+  /**
+   * The role gets no message for which {@code newInterceptor} returns true. Call it on the loop.
+   */
+  void setInterceptor(BiPredicate<String, Message> newInterceptor) {
+    interceptor = newInterceptor;
+  }
+
   /** Passes a message to the role. Call it on the event loop. */
   void deliverMessage(String sender, Message message) {
-    runInTurn(new Delivery(requireNonNull(role), sender, message), message);
+    runInTurn(new Delivery(this, sender, message), message);
   }
 
   /**

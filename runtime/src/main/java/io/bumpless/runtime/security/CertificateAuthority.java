@@ -173,6 +173,15 @@ public final class CertificateAuthority {
     }
   }
 
+  /** Returns {@code text} with a last line that signs it. */
+  public String signText(String text) throws IOException {
+    try {
+      return SignedText.appendSignature(text, keys.getPrivate());
+    } catch (GeneralSecurityException e) {
+      throw new IOException("cannot sign with the key in " + directory, e);
+    }
+  }
+
   /** Returns the fingerprint of the authority in {@code directory}, without reading its key. */
   public static Optional<String> readFingerprint(Path directory) throws IOException {
     Path file = directory.resolve(PemFiles.CERTIFICATE_FILE);

@@ -2,6 +2,7 @@ package io.bumpless.runtime.security;
 
 import java.io.IOException;
 import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -127,6 +128,24 @@ public final class Credential {
   /** Refuses these certificates too, in addition to those of the revocation list. */
   public void addRevocations(List<BigInteger> serials) {
     revokedSerials.addAll(serials);
+  }
+
+  /** Refuses the certificates in a revocation list of the authority, and returns their count. */
+  public int addRevocationList(String text) throws IOException {
+    Set<BigInteger> serials =
+        RevocationList.parseList(text.getBytes(StandardCharsets.UTF_8), "the text", authority())
+            .keySet();
+    revokedSerials.addAll(serials);
+    return serials.size();
+  }
+
+  public Path getRevocationFile() {
+    return revocationFile;
+  }
+
+  /** Returns true for an unchanged result of {@link CertificateAuthority#signText}. */
+  public boolean isSignedByAuthority(String text) {
+    return SignedText.isSignedBy(text, authority());
   }
 
   /**

@@ -26,12 +26,16 @@ public final class RevocationList {
   /** Returns the revocation time by serial number. Without a file, nothing is revoked. */
   static Map<BigInteger, Instant> readFile(Path file, X509Certificate authority)
       throws IOException {
+    return Files.notExists(file)
+        ? new TreeMap<>()
+        : parseList(Files.readAllBytes(file), file.toString(), authority);
+  }
+
+  static Map<BigInteger, Instant> parseList(
+      byte[] bytes, String sourceName, X509Certificate authority) throws IOException {
     Map<BigInteger, Instant> revocations = new TreeMap<>();
-    if (Files.notExists(file)) {
-      return revocations;
-    }
     try {
-      var content = new ByteArrayInputStream(Files.readAllBytes(file));
+      var content = new ByteArrayInputStream(bytes);
       X509CRL list = (X509CRL) CertificateFactory.getInstance("X.509").generateCRL(content);
       list.verify(authority.getPublicKey());
       Set<? extends X509CRLEntry> entries = list.getRevokedCertificates();
@@ -43,7 +47,8 @@ public final class RevocationList {
       return revocations;
     } catch (GeneralSecurityException e) {
       throw new IOException(
-          file + " is not a revocation list of this cluster's authority: " + e.getMessage(), e);
+          sourceName + " is not a revocation list of this cluster's authority: " + e.getMessage(),
+          e);
     }
   }
 }

@@ -1,13 +1,12 @@
 package io.bumpless.runtime.transport;
 
-import static java.util.Objects.requireNonNull;
-
 import io.bumpless.runtime.EntrySender;
 import io.bumpless.runtime.Transport.TrafficClass;
 import io.bumpless.runtime.cluster.AddressCache;
 import io.bumpless.runtime.cluster.Member;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the connection of one traffic class to one node open, for as long as it is used. */
@@ -107,7 +106,7 @@ final class Dialer implements EntrySender {
       return;
     }
     isResolving = true;
-    Member current = requireNonNull(endpoint.findMember(member.name()));
+    Member current = Objects.requireNonNullElse(endpoint.findMember(member.name()), member);
     InetAddress literal = AddressCache.parseLiteral(current.host());
     if (literal != null) {
       pool.eventLoop.execute(() -> finishLookup(new InetSocketAddress(literal, current.port())));

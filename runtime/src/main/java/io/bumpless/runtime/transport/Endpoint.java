@@ -65,6 +65,7 @@ final class Endpoint {
       credential.addRevocations(member.revokedSerials());
       membersByName.put(member.name(), member);
     }
+    cluster.removedMembers().forEach(member -> membersByName.remove(member.name()));
     clusterRevision = cluster.getRevision();
     List<Member> peers =
         identity.kind().isNode() ? cluster.members() : cluster.getMembers(NodeRole.GATEWAY);

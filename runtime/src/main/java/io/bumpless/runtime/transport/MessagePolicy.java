@@ -2,6 +2,7 @@ package io.bumpless.runtime.transport;
 
 import io.bumpless.protocol.ArtifactMessage;
 import io.bumpless.protocol.AssignmentMessage;
+import io.bumpless.protocol.ClusterFileMessage;
 import io.bumpless.protocol.GatewayCommand;
 import io.bumpless.protocol.GatewayPeerMessage;
 import io.bumpless.protocol.GatewayReport;
@@ -47,6 +48,9 @@ final class MessagePolicy {
       case WorkerCommand _ -> sender == Kind.MANAGER && receiver == Kind.WORKER;
       case WorkerReport _ -> sender == Kind.WORKER && receiver == Kind.MANAGER;
       case GatewayCommand _ -> sender == Kind.MANAGER && receiver == Kind.GATEWAY;
+      case ClusterFileMessage.Request _ -> receiver.isNode();
+      case ClusterFileMessage.Offer _ -> sender.isNode() && receiver == Kind.MANAGER;
+      case ClusterFileMessage.Files _ -> sender.isNode();
       case GatewayReport _ -> sender == Kind.GATEWAY && receiver == Kind.MANAGER;
     };
   }

@@ -1,0 +1,32 @@
+# How nodes learn of added, replaced and removed nodes
+
+## Problem
+
+After `node add`, `node replace` or `credential revoke`, an administrator had to copy a file to every machine. With 600 machines, one dies every few days, and a revoked certificate worked wherever the copy was missing.
+
+## Options
+
+| option | consequence |
+| --- | --- |
+| Entries in the managers' log | The first plan. But replacing a manager is needed most when there is no leader, and a node needs the addresses before it can read any log. So a file would remain beside the log |
+| The leader pushes unsigned files | No leader, no update. A stolen manager key could set the revision to its maximum for good |
+| Signed files that any process passes on (chosen) | The authority's machine is the only writer, so the highest revision wins without consensus. It is not in the audit history |
+
+The revocation list was signed already. The cluster file gained a last line with a signature, which earlier releases ignore. A file without one still works on its own machine.
+
+A node compares versions only when a manager's message arrives, at most once a second, so its few bytes share the packet of its answer. A timer towards all managers would
+have opened two more connections per node. A client gets a cluster file only if a gateway has changed, and compressed, because a substation's link may be slow.
+
+Taking a peer's file whole would undo addresses that an administrator has edited for one machine, so only the entries with a higher revision are taken.
+
+## What failed
+
+The first `node remove` stopped all later changes. The drained worker had no replica and was safe to stop, but it still held the second copy of a single replica's snapshots, because no other worker could.
+The leader then saw a node in use that its file lacked, took its file for outdated, and waited. Listing the removed names was not enough either: repair needs the zone of a host that it replaces, and crashed without it.
+The file now keeps the entries of removed nodes, and the leader treats them as lost.
+
+## Open
+
+- The Python client does not take part.
+- Two copies of the authority's directory can each sign another file with the same revision. Nothing detects that.
+- Nothing was measured on many machines.
