@@ -6,6 +6,6 @@
 whose decision tick was the fifth. Its peers started their first tick only then, too late for a go. The second attempt succeeded, and the epoch
 activated 9 ticks later than first proposed. This happened in 2 of seeds 1 to 10. The activation across disjoint groups had no no-go in any of them.
 
-**Not fixed.** It delays the activation, and changes no result. A member could propose no attempt until its group has decided a tick; that is untried.
+**Fix.** A member opens no attempt until its process has learned a decision of the group, which shows that a majority is sealing.
 
-**Tests.** `GroupSealerTest.noAttemptFailsFromStartupOn` is an expected failure. `firstAttemptSucceedsBetweenGatewaysThatShareNoGroup` allows no no-go after the first epoch.
+**Tests.** `GroupSealerTest.firstAttemptOfAStartingClusterSucceeds` runs 100 seeds, and `firstAttemptSucceedsBetweenGatewaysThatShareNoGroup` again allows no no-go at all.

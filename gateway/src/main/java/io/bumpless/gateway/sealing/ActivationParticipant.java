@@ -127,6 +127,10 @@ final class ActivationParticipant {
     ActivationState state = ActivationRules.applyOutcome(log.getState(), outcome);
     ActivationAttempt attempt = requestedAttempt;
     if (request != null && request.epoch() > state.newest().number()) {
+      // The peers of a group that has decided nothing may start only after the attempt's lead.
+      if (!log.hasAppended()) {
+        return null;
+      }
       long stepUs = HOPS_PER_STEP * members.getMaxDelayNs() / 1000 + STEP_OVERHEAD_US;
       long firstLeadTicks =
           STEP_COUNT * timing.countTicks(stepUs) + ActivationRules.DECISION_LEAD_TICKS;

@@ -56,6 +56,7 @@ final class DecidedLog {
   private int emptyRunLength;
   private long loadedBytes;
   private boolean isLoading;
+  private boolean hasAppended;
 
   DecidedLog(
       StoredGroup stored,
@@ -82,6 +83,11 @@ final class DecidedLog {
 
   long getEndTick() {
     return records.getEndTick();
+  }
+
+  /** Returns true if this process has learned a decision. */
+  boolean hasAppended() {
+    return hasAppended;
   }
 
   int getRecordCount() {
@@ -176,6 +182,7 @@ final class DecidedLog {
   /** Adds the record of the end tick, which the seal log holds at {@code location}. */
   void append(SealRecord sealed, RecordLocation location) {
     recentRecords[Math.floorMod(sealed.tick(), RECENT_RECORD_COUNT)] = sealed;
+    hasAppended = true;
     logChosen(sealed, location);
     applyRecord(sealed, location, RecordIndex.estimateBytes(sealed));
     emptyRunLength = sealed.isEmpty() ? Math.min(emptyRunLength + 1, records.getCount()) : 0;

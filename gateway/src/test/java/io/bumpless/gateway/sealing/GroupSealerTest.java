@@ -23,7 +23,6 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class GroupSealerTest {
   private static final long HEALTHY_LATENCY_US = 5_000;
@@ -36,7 +35,6 @@ class GroupSealerTest {
   @Test
   void firstAttemptSucceedsBetweenGatewaysThatShareNoGroup() {
     SealingCluster cluster = new SealingCluster(1, 9, 1);
-    long startupNoGoCount = cluster.getCount(Event.NO_GO);
     cluster.manager.addGroup();
     cluster.manager.addGroup();
     cluster.runForMs(1010);
@@ -44,24 +42,18 @@ class GroupSealerTest {
 
     cluster.applyEpoch();
 
-    assertThat(cluster.getCount(Event.NO_GO)).isEqualTo(startupNoGoCount);
+    assertThat(cluster.getCount(Event.NO_GO)).isZero();
     assertThat(cluster.manager.getAppliedEpoch().activationTick())
         .isBetween(commitTick + 5, commitTick + 6);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Bug 311: the first activation of a starting cluster can end in a no-go",
-      withExceptions = AssertionError.class)
-  void noAttemptFailsFromStartupOn() {
-    SealingCluster cluster = new SealingCluster(1, 9, 1);
-    cluster.manager.addGroup();
-    cluster.manager.addGroup();
-    cluster.runForMs(1010);
-
-    cluster.applyEpoch();
-
-    assertThat(cluster.getCount(Event.NO_GO)).isZero();
+  void firstAttemptOfAStartingClusterSucceeds() {
+    for (int seed = 1; seed <= 100; seed++) {
+      assertThat(new SealingCluster(seed, 9, 1 + seed % 3).getCount(Event.NO_GO))
+          .as("seed %d", seed)
+          .isZero();
+    }
   }
 
   @Test
