@@ -10,3 +10,8 @@ refused to start after a power loss. And the search left out the frame's length,
 **Cost.** A flip of the only set bit in the log's last sector is taken for a torn write.
 
 **Test.** `LogDamageTest`.
+
+**A tear inside a sector** was still taken for a flipped bit, if the unwritten end of the frame had one set bit. The simulated disk was then changed twice to avoid that tear, which fitted the fault model to the product.
+It tears at any byte again. The two cases leave the same bytes, so no reader can tell them apart: each write now ends with a marker, and a wrong bit that is followed only by zeros is a tear.
+Correcting the bit instead would be right in both cases, but a longer tear has that checksum with a probability of its bits over 2^32, and would then be replayed with zeros.
+In a log of an earlier release, a flip of the only set bit in its last nonzero byte is now taken for a tear. `SealLogIntegrityTest` tears a single gateway's last write at every byte.

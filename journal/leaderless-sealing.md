@@ -69,8 +69,7 @@ disks with 3 rounds (14.2 million). An earlier form of the last model with 3 tic
 
 `SealingFaultTest` found no violation in 3,964 seeds, which also change members and let two sessions feed each substation. The last 2,400 also ran at 4 and 120 Hz, and compared the archives. Its single gateway refused to start after a torn write, for two reasons. A range is logged again when it is decided, so a decision
 could survive without its copy; the check now counts the estimate. And the simulated disk could tear an entry so that one bit was missing, which is taken for corruption. The
-first remedy garbled exactly that tear, which fitted the fault model to the product. The simulated disk now tears every write at a 512-byte boundary, as `ChecksummedFrame` and the
-[guarantees](../docs/guarantees.md#assumptions) assume. A disk without atomic sectors can still cause that refusal.
+first remedy garbled exactly that tear, which fitted the fault model to the product. The log now [tells the two apart](bug-165-torn-write-or-flipped-bit.md).
 
 A restarted member fetched 64 KiB, or one record, per round trip. With larger records and a period below the round trip, it never caught up. A reply now has at least the ticks of four round trips.
 

@@ -1,116 +1,126 @@
 package io.bumpless.simulator;
 
-import io.bumpless.model.Value;
+import io.bumpless.gateway.sealing.SealLogEntry;
+import io.bumpless.protocol.Codec;
 import io.bumpless.protocol.GatewayPeerMessage;
-import io.bumpless.protocol.GroupMessage;
+import io.bumpless.protocol.GroupMessage.Estimate;
 import io.bumpless.protocol.Message;
 import io.bumpless.protocol.SealRecord;
-import io.bumpless.protocol.SubstationRequest;
-import io.bumpless.protocol.substation.BatchBuffer;
-import io.bumpless.protocol.substation.InputEntry;
-import io.bumpless.runtime.simulation.MemoryStorage;
 import io.bumpless.runtime.simulation.SimulatedNetwork;
 import io.bumpless.runtime.simulation.Simulation;
+import io.bumpless.runtime.storage.ChecksummedFrame;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.List;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /**
- * Checks the rules of sealing on every message. Breaking one changes a command only after a rare
- * combination of faults, which the history alone would take thousands of seeds to show.
+ * Checks every estimate that a gateway sends: it is in the fsynced part of its seal log, it is its
+ * only one of that round, and that round is not before one that it has sent. Breaking such a rule
+ * changes a command only after a rare combination of faults, which the history alone would take
+ * thousands of seeds to show.
  */
 final class SealingMonitor implements SimulatedNetwork.Filter {
-  /** The fsync is checked for the ticks that are a multiple of this, which bounds the cost. */
-  private static final int SYNC_CHECK_INTERVAL_TICKS = 8;
+  private static final String FILE_PREFIX = "seal-";
+  private static final Codec<SealLogEntry> ENTRY_CODEC = Codec.of(SealLogEntry.class);
+  private static final Codec<SealRecord> RECORD_CODEC = Codec.of(SealRecord.class);
+
+  /** The hash of a record that survived a power loss without an fsync. */
+  private static final int UNKNOWN_HASH = 0;
 
   private record Round(long incarnation, int groupId, long tick, boolean hasLinks, long round) {}
 
-  private record Input(String gateway, long tick, int payloadHash) {}
+  /** One instance on the link to {@code receiver}, which may repeat its last batch. */
+  private record Route(
+      String receiver, long incarnation, int groupId, long tick, boolean hasLinks) {}
 
-  private record DiskVersion(MemoryStorage disk, long syncCount) {}
+  private record Position(String gateway, int groupId, long tick, long position) {}
 
-  private final Simulation simulation;
-  private final Map<Round, Integer> estimateHashes = new HashMap<>();
+  private record Digest(
+      String gateway, int groupId, long tick, long round, boolean isVote, int recordHash) {
+    static Digest of(String gateway, int groupId, Estimate estimate) {
+      int hash = Arrays.hashCode(RECORD_CODEC.encode(estimate.sealRecord()));
+      return new Digest(
+          gateway, groupId, estimate.getTick(), estimate.round(), estimate.isVote(), hash);
+    }
 
-  /** Each gateway's disk when an input was first sent to it. */
-  private final Map<Input, DiskVersion> disksAtInput = new HashMap<>();
+    Digest withUnknownHash() {
+      return new Digest(gateway, groupId, tick, round, isVote, UNKNOWN_HASH);
+    }
+  }
 
-  private final DiskVersion exempt = new DiskVersion(new MemoryStorage(), 0);
-  private final InputEntry entry = new InputEntry();
-  private final Value value = new Value();
+  private final Map<Round, Digest> sentDigests = new HashMap<>();
+  private final Map<Route, Long> lastRounds = new HashMap<>();
+  private final Set<Digest> durableDigests = new HashSet<>();
+  private final Map<Position, Integer> recordHashes = new HashMap<>();
 
-  SealingMonitor(Simulation simulation) {
-    this.simulation = simulation;
+  private SealingMonitor() {}
+
+  /** Checks the gateways that {@code simulation} starts from now on. */
+  static void install(Simulation simulation) {
+    SealingMonitor monitor = new SealingMonitor();
+    var _ = simulation.getNetwork().addFilter(monitor);
+    simulation.setSyncListeners(
+        node -> (file, offset, content) -> monitor.addSyncedWrite(node, file, offset, content));
   }
 
   @Override
   public boolean acceptMessage(String sender, String receiver, Message message) {
-    if (message instanceof SubstationRequest.Inputs inputs) {
-      for (ByteBuffer batch = BatchBuffer.wrap(inputs.batch()); batch.hasRemaining(); ) {
-        entry.readFrom(batch);
-        addInput(receiver, entry.tick(), entry.payload(), getDiskVersion(receiver));
-      }
-    } else if (message instanceof GatewayPeerMessage.Batch batch) {
+    if (message instanceof GatewayPeerMessage.Batch batch) {
       for (GatewayPeerMessage.Addressed addressed : batch.messages()) {
-        if (addressed.message() instanceof GroupMessage.Estimate estimate) {
-          checkRound(sender, batch.incarnation(), addressed.groupId(), estimate);
-          checkSync(sender, estimate.sealRecord());
-          exemptInputs(receiver, estimate.sealRecord());
-        } else if (addressed.message() instanceof GroupMessage.VoterState state) {
-          state.estimates().forEach(estimate -> exemptInputs(receiver, estimate.sealRecord()));
+        if (addressed.message() instanceof Estimate estimate) {
+          checkEstimate(sender, receiver, batch.incarnation(), addressed.groupId(), estimate);
         }
       }
     }
     return true;
   }
 
-  private void checkRound(
-      String sender, long incarnation, int groupId, GroupMessage.Estimate estimate) {
-    SealRecord sealed = estimate.sealRecord();
-    int hash =
-        List.of(estimate.isVote(), sealed.getEndTick(), Arrays.hashCode(sealed.streamIds()))
-            .hashCode();
-    Round round =
-        new Round(
-            incarnation,
-            groupId,
-            sealed.tick(),
-            sealed.part() == SealRecord.Part.LINKS,
-            estimate.round());
-    if (estimateHashes.computeIfAbsent(round, _ -> hash) != hash) {
+  private void checkEstimate(
+      String sender, String receiver, long incarnation, int groupId, Estimate estimate) {
+    Digest digest = Digest.of(sender, groupId, estimate);
+    if (!durableDigests.contains(digest) && !durableDigests.contains(digest.withUnknownHash())) {
+      throw new AssertionError("P6: an estimate was sent before its fsync: " + digest);
+    }
+    boolean hasLinks = estimate.sealRecord().part() == SealRecord.Part.LINKS;
+    Round round = new Round(incarnation, groupId, digest.tick(), hasLinks, digest.round());
+    if (!sentDigests.computeIfAbsent(round, _ -> digest).equals(digest)) {
       throw new AssertionError("P6: " + sender + " sent two estimates in " + round);
     }
-  }
-
-  private void checkSync(String sender, SealRecord sealed) {
-    if (sealed.tick() % SYNC_CHECK_INTERVAL_TICKS == 0 && sealed.streamIds().length > 0) {
-      sealed.readInput(sealed.streamIds()[0], value);
-      Input input = new Input(sender, sealed.tick(), Arrays.hashCode(value.copyPayload()));
-      if (getDiskVersion(sender).equals(disksAtInput.get(input))) {
-        throw new AssertionError("P6: a gateway sent an estimate before an fsync: " + input);
-      }
+    Route route = new Route(receiver, incarnation, groupId, digest.tick(), hasLinks);
+    if (lastRounds.merge(route, digest.round(), Math::max) != digest.round()) {
+      throw new AssertionError("P6: " + sender + " returned to " + round);
     }
   }
 
-  /** The receiver may have logged these earlier, because they include delayed inputs. */
-  private void exemptInputs(String receiver, SealRecord sealed) {
-    for (int streamId : sealed.streamIds()) {
-      sealed.readInput(streamId, value);
-      addInput(receiver, sealed.tick(), value, exempt);
+  /** A write to the seal log starts at a frame. That at offset 0 is the segment's header. */
+  private void addSyncedWrite(String gateway, String file, int writeOffset, ByteBuffer content) {
+    if (!file.startsWith(FILE_PREFIX) || writeOffset == 0) {
+      return;
+    }
+    long writePosition = (Long.parseLong(file.substring(FILE_PREFIX.length())) << 32) + writeOffset;
+    int offset = 0;
+    for (ByteBuffer payload;
+        (payload = ChecksummedFrame.copyPayload(content, offset, Integer.MAX_VALUE)) != null;
+        offset += ChecksummedFrame.HEADER_BYTES + payload.limit()) {
+      addEntry(gateway, ENTRY_CODEC.decode(payload), writePosition + offset);
     }
   }
 
-  private void addInput(String receiver, long tick, Value payload, DiskVersion disk) {
-    if (tick % SYNC_CHECK_INTERVAL_TICKS == 0) {
-      disksAtInput.putIfAbsent(
-          new Input(receiver, tick, Arrays.hashCode(payload.copyPayload())), disk);
+  private void addEntry(String gateway, SealLogEntry entry, long position) {
+    if (entry instanceof SealLogEntry.Estimated(int groupId, Estimate estimate)) {
+      Digest digest = Digest.of(gateway, groupId, estimate);
+      durableDigests.add(digest);
+      recordHashes.put(
+          new Position(gateway, groupId, digest.tick(), position), digest.recordHash());
+    } else if (entry instanceof SealLogEntry.Advanced next) {
+      int hash =
+          recordHashes.getOrDefault(
+              new Position(gateway, next.groupId(), next.tick(), next.position()), UNKNOWN_HASH);
+      durableDigests.add(
+          new Digest(gateway, next.groupId(), next.tick(), next.round(), next.isVote(), hash));
     }
-  }
-
-  private DiskVersion getDiskVersion(String gateway) {
-    MemoryStorage disk = simulation.getNode(gateway).getStorage();
-    return new DiskVersion(disk, disk.getSyncCount());
   }
 }

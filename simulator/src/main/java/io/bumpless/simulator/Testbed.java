@@ -49,7 +49,7 @@ final class Testbed {
     this.simulation = simulation;
     InjectedNoise.setSeed(simulation.getSeed());
     log = new RunLog(simulation);
-    simulation.getNetwork().addFilter(new SealingMonitor(simulation));
+    SealingMonitor.install(simulation);
     selections = new SelectionMonitor(simulation);
     simulation.getNetwork().addFilter(selections.createFilter());
     cluster = new SimulatedCluster(simulation, topology, managerSettings);

@@ -4,12 +4,11 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.ObjIntConsumer;
 import java.util.random.RandomGenerator;
 
 /** The bytes of a file in memory, and the previous content of each unsynced write. */
 final class FileContent {
-  private static final int SECTOR_BYTES = 512;
-
   private record Overwrite(int position, byte[] previousBytes) {}
 
   private final List<Overwrite> unsyncedWrites = new ArrayList<>();
@@ -40,6 +39,15 @@ final class FileContent {
     size = Math.max(size, end);
   }
 
+  /** Passes the offset and the present content of each unsynced write to {@code visitor}. */
+  void visitUnsyncedWrites(ObjIntConsumer<ByteBuffer> visitor) {
+    for (Overwrite write : unsyncedWrites) {
+      ByteBuffer content =
+          ByteBuffer.wrap(bytes).slice(write.position(), write.previousBytes().length);
+      visitor.accept(content, write.position());
+    }
+  }
+
   void flipRandomBit(RandomGenerator random) {
     bytes[random.nextInt(size)] ^= (byte) (1 << random.nextInt(Byte.SIZE));
   }
@@ -55,17 +63,14 @@ final class FileContent {
   }
 
   /**
-   * Keeps all or none of each unsynced write, or a prefix that ends at a sector boundary,
-   * independently of the other writes. The file can end at any byte from {@code syncedSize} on.
+   * Keeps all, none or any prefix of each unsynced write, independently of the other writes. The
+   * file can end at any byte from {@code syncedSize} on.
    */
   FileContent copyAfterPowerLoss(RandomGenerator random) {
     byte[] remaining = Arrays.copyOf(bytes, size);
     for (Overwrite write : unsyncedWrites.reversed()) {
       byte[] previous = write.previousBytes();
       int keptBytes = chooseKeptBytes(previous.length, random);
-      if (keptBytes < previous.length) {
-        keptBytes = Math.max(0, keptBytes - (write.position() + keptBytes) % SECTOR_BYTES);
-      }
       System.arraycopy(
           previous,
           keptBytes,

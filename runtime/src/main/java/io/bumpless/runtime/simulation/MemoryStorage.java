@@ -30,6 +30,12 @@ public final class MemoryStorage implements Storage {
     }
   }
 
+  /** Observes what becomes durable. */
+  public interface SyncListener {
+    /** {@code content} is valid only during the call. */
+    void handleSyncedWrite(String fileName, int offset, ByteBuffer content);
+  }
+
   private final NavigableMap<String, FileContent> files = new TreeMap<>();
   private boolean isPowerFailing;
   private boolean isFull;
@@ -38,6 +44,7 @@ public final class MemoryStorage implements Storage {
   private long readBytes;
   private long faultyReadIndex = -1;
   private @Nullable Space space;
+  private SyncListener syncListener = (_, _, _) -> {};
 
   /** Fixes the result of {@link #getSpace}. It limits no write. */
   public void setSpace(Space newSpace) {
@@ -101,7 +108,7 @@ public final class MemoryStorage implements Storage {
 
   @Override
   public StorageFile open(String name, AccessPattern accessPattern) {
-    return new Handle(files.computeIfAbsent(name, _ -> new FileContent()));
+    return new Handle(name, files.computeIfAbsent(name, _ -> new FileContent()));
   }
 
   @Override
@@ -126,15 +133,21 @@ public final class MemoryStorage implements Storage {
     files.remove(name);
   }
 
+  void setSyncListener(SyncListener listener) {
+    syncListener = listener;
+  }
+
   void losePowerAtNextSync() {
     isPowerFailing = true;
   }
 
   private final class Handle implements StorageFile {
+    private final String name;
     private final FileContent content;
     private boolean isClosed;
 
-    Handle(FileContent content) {
+    Handle(String name, FileContent content) {
+      this.name = name;
       this.content = content;
     }
 
@@ -174,7 +187,10 @@ public final class MemoryStorage implements Storage {
       if (isSyncFailing) {
         throw new DiskException("Input/output error");
       }
-      getOpenContent().sync();
+      getOpenContent()
+          .visitUnsyncedWrites(
+              (bytes, offset) -> syncListener.handleSyncedWrite(name, offset, bytes));
+      content.sync();
       syncCount++;
     }
 

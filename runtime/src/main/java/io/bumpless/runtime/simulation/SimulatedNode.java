@@ -43,6 +43,7 @@ public final class SimulatedNode {
   /** Starts a new process, unless one is running. */
   public void start() {
     if (process == null) {
+      storage.setSyncListener(simulation.getSyncListeners().apply(name));
       process = new SimulatedProcess(simulation, this);
       process.startRole(roleFactory);
     }

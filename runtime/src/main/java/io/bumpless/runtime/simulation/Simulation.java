@@ -41,6 +41,7 @@ public final class Simulation {
   private final PriorityQueue<Event> events = new PriorityQueue<>();
   private final Map<String, SimulatedNode> nodes = new HashMap<>();
   private final Map<Enum<?>, Long> pathCounts = new HashMap<>();
+  private Function<String, MemoryStorage.SyncListener> syncListeners = _ -> (_, _, _) -> {};
   private long nowNs;
   private long eventCount;
   private String activeNodeName = "";
@@ -66,6 +67,15 @@ public final class Simulation {
   List<String> listNodeNames(NodeRole role) {
     String prefix = role.name().toLowerCase(Locale.ROOT) + "-";
     return nodes.keySet().stream().filter(name -> name.startsWith(prefix)).sorted().toList();
+  }
+
+  /** Sets the listener, by node name, of the disks of the processes that start from now on. */
+  public void setSyncListeners(Function<String, MemoryStorage.SyncListener> listeners) {
+    syncListeners = listeners;
+  }
+
+  Function<String, MemoryStorage.SyncListener> getSyncListeners() {
+    return syncListeners;
   }
 
   public long getSeed() {

@@ -17,7 +17,7 @@ public final class ChecksummedFrame {
 
   private static final int REFLECTED_CRC32C_POLYNOMIAL = 0x82F63B78;
 
-  /** The smallest unit that a disk writes whole or not at all. */
+  /** A disk may write the sectors of one write in any order. */
   private static final int SECTOR_BYTES = 512;
 
   private ChecksummedFrame() {}
@@ -65,8 +65,8 @@ public final class ChecksummedFrame {
   }
 
   /**
-   * Returns true if one inverted bit explains why the first frame is invalid, and an unwritten
-   * sector does not.
+   * Returns true if one inverted bit explains why the first frame is invalid, and a torn write does
+   * not. That leaves zeros in the bit's whole sector, or from its byte to the end of the file.
    *
    * @param fileOffset the offset of {@code bytes} in their file
    */
@@ -76,8 +76,12 @@ public final class ChecksummedFrame {
       return false;
     }
     int sectorOffset = offset - (fileOffset + offset) % SECTOR_BYTES;
-    return IntStream.range(
-            Math.max(0, sectorOffset), Math.min(bytes.limit(), sectorOffset + SECTOR_BYTES))
+    return hasSetBit(bytes, Math.max(0, sectorOffset), sectorOffset + SECTOR_BYTES)
+        && hasSetBit(bytes, offset, bytes.limit());
+  }
+
+  private static boolean hasSetBit(ByteBuffer bytes, int firstOffset, int endOffset) {
+    return IntStream.range(firstOffset, Math.min(bytes.limit(), endOffset))
         .anyMatch(index -> bytes.get(index) != 0);
   }
 

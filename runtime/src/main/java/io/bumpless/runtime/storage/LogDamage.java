@@ -14,7 +14,7 @@ import java.util.List;
  */
 public record LogDamage(
     String fileName, long position, boolean isBitFlip, List<WriteAheadLog.Entry> laterEntries) {
-  public static final int MAX_ENTRY_BYTES = 32;
+  public static final int MAX_ENTRY_BYTES = 40;
 
   /** {@code tail} is the rest of the file from {@code position} on. */
   static LogDamage inspectTail(String fileName, long position, int formatVersion, ByteBuffer tail) {

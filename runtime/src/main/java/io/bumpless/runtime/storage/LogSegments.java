@@ -18,6 +18,12 @@ import org.slf4j.LoggerFactory;
 final class LogSegments {
   static final int FIRST_OFFSET = ChecksummedFrame.HEADER_BYTES + Integer.BYTES;
 
+  /**
+   * Ends each write, and is overwritten by the next. So the last fsynced frame is not followed by
+   * zeros alone, and a flipped bit in it differs from a torn write. No frame starts with this byte.
+   */
+  static final byte END_MARKER = (byte) 0xFF;
+
   private static final Logger LOGGER = LoggerFactory.getLogger(LogSegments.class);
   private static final int ZERO_BLOCK_BYTES = 256 * 1024;
 
@@ -124,7 +130,7 @@ final class LogSegments {
     return header.flip();
   }
 
-  /** An intact segment ends in zeros or at the end of its file. */
+  /** An intact segment ends in zeros or at the end of its file, after any {@link #END_MARKER}. */
   private static @Nullable LogDamage findDamage(
       StorageFile file, String name, long endPosition, int version) throws IOException {
     int endOffset = (int) endPosition;
@@ -134,6 +140,9 @@ final class LogSegments {
     for (long offset = endOffset; offset < fileSize; offset += block.capacity()) {
       int length = (int) Math.min(block.capacity(), fileSize - offset);
       file.read(offset, block.clear().limit(length));
+      if (offset == endOffset && block.get(0) == END_MARKER) {
+        block.put(0, (byte) 0);
+      }
       if (!block.flip().equals(zeros.limit(length))) {
         LOGGER.warn("Skipping {} from the torn or corrupt frame at offset={}", name, endOffset);
         ByteBuffer tail = ByteBuffer.allocate((int) (fileSize - endOffset));

@@ -113,7 +113,7 @@ public final class WriteAheadLog {
   /** Buffers {@code entry} until the next {@link #flush}, and returns its position. */
   public long append(ByteBuffer entry) {
     int frameBytes = ChecksummedFrame.HEADER_BYTES + entry.remaining();
-    if (buffer.remaining() < frameBytes) {
+    if (buffer.remaining() <= frameBytes) {
       buffer = ByteBuffer.allocate(buffer.capacity() * 2 + frameBytes).put(buffer.flip());
     }
     ChecksummedFrame.put(entry, buffer);
@@ -136,8 +136,11 @@ public final class WriteAheadLog {
       return;
     }
     isSyncing = true;
-    Write write =
-        new Write(LogSegments.toPosition(segment, endOffset - buffer.position()), buffer.flip());
+    long position = LogSegments.toPosition(segment, endOffset - buffer.position());
+    if (buffer.position() > 0) {
+      buffer.put(LogSegments.END_MARKER);
+    }
+    Write write = new Write(position, buffer.flip());
     List<Runnable> syncWaiters = waiters;
     waiters = new ArrayList<>();
     buffer = spareBuffer.clear();

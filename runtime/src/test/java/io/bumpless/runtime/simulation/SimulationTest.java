@@ -135,24 +135,24 @@ class SimulationTest {
   }
 
   @Test
-  void powerLossKeepsSyncedBytesAndTearsTheRestAtSectorBoundaries() throws IOException {
+  void powerLossKeepsSyncedBytesAndMayTearTheRestAtAnyByte() throws IOException {
     MemoryStorage storage = new MemoryStorage();
     StorageFile file = storage.open("log", Storage.AccessPattern.RANDOM);
-    file.write(509, ByteBuffer.wrap(new byte[] {1, 1, 1, 1, 1}));
+    file.write(0, ByteBuffer.wrap(new byte[] {1, 1, 1}));
     file.sync();
-    file.write(510, ByteBuffer.wrap(new byte[] {2, 2, 2, 2}));
+    file.write(1, ByteBuffer.wrap(new byte[] {2, 2}));
 
     Set<String> outcomes = new TreeSet<>();
     for (int seed = 0; seed < 50; seed++) {
-      byte[] content = new byte[5];
+      byte[] content = new byte[3];
       storage
           .copyAfterPowerLoss(new SplittableRandom(seed))
           .open("log", Storage.AccessPattern.RANDOM)
-          .read(509, ByteBuffer.wrap(content));
+          .read(0, ByteBuffer.wrap(content));
       outcomes.add(Arrays.toString(content));
     }
 
-    assertThat(outcomes).containsExactly("[1, 1, 1, 1, 1]", "[1, 2, 2, 1, 1]", "[1, 2, 2, 2, 2]");
+    assertThat(outcomes).containsExactly("[1, 1, 1]", "[1, 2, 1]", "[1, 2, 2]");
   }
 
   private Simulation startPair(long seed) {

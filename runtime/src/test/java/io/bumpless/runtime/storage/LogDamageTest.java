@@ -30,13 +30,23 @@ class LogDamageTest {
     }
   }
 
+  @Test
+  void takesNoWriteThatIsTornInsideASectorForAFlippedBit() {
+    for (int writtenBytes = 1; writtenBytes < FRAME_BYTES; writtenBytes++) {
+      byte[] tail = createTail();
+      Arrays.fill(tail, writtenBytes, tail.length, (byte) 0);
+
+      assertThat(isBitFlip(tail, 100)).as("%d bytes", writtenBytes).isFalse();
+    }
+  }
+
   /** Each payload byte has one set bit. */
   private static byte[] createTail() {
     byte[] payload = new byte[PAYLOAD_BYTES];
     Arrays.fill(payload, (byte) 1);
     ByteBuffer tail = ByteBuffer.allocate(1024);
     ChecksummedFrame.put(ByteBuffer.wrap(payload), tail);
-    return tail.array();
+    return tail.put(LogSegments.END_MARKER).array();
   }
 
   private static boolean isBitFlip(byte[] tail, long position) {
