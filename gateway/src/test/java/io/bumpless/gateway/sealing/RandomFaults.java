@@ -48,6 +48,7 @@ final class RandomFaults {
             _ -> cluster.gateways.forEach(this::crashGateway),
             _ -> silenceSubstations(),
             _ -> interruptActivation(),
+            _ -> cluster.producer.setDelaysUs(-20_000, 20_000L << random.nextInt(4)),
             _ ->
                 changeMembers(
                     random.nextInt(cluster.manager.getGroups().size()), random.nextInt(2, 4)),
@@ -63,6 +64,8 @@ final class RandomFaults {
 
   /** Injects {@code actionCount} faults and changes, and runs until every fault has ended. */
   void injectFaults(int actionCount) {
+    int linkEpochInterval = random.nextInt(1, 5);
+    cluster.manager.setLinkEpochs(epoch -> epoch > 1 && epoch % linkEpochInterval != 0);
     cluster.feed.setOmissionProbability(random.nextInt(3) * 0.3);
     for (int index = 0; index < actionCount; index++) {
       actions.get(random.nextInt(actions.size())).accept(chooseGateway());
@@ -72,6 +75,7 @@ final class RandomFaults {
     cluster.runForMs(maxDurationMs);
     cluster.feed.setOmissionProbability(0);
     cluster.feed.setSenderCount(1);
+    cluster.producer.setDelaysUs(-5_000, -5_000);
     // A group whose members all work does not shrink.
     for (int index = 0; index < cluster.manager.getGroups().size(); index++) {
       if (cluster.manager.getGroups().get(index).target().gateways().size() < 3) {

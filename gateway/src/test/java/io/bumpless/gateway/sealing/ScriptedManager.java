@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -55,6 +56,7 @@ final class ScriptedManager implements Role {
   private final Map<Integer, Long> cutTicks = new TreeMap<>();
   private final Map<String, GatewayReport.Status> statuses = new TreeMap<>();
   private Epoch appliedEpoch = new Epoch(0, 0);
+  private LongPredicate hasLinks = _ -> false;
   private long committedEpoch;
   private long preparedEpoch;
   private long version;
@@ -68,6 +70,11 @@ final class ScriptedManager implements Role {
 
   List<Group> getGroups() {
     return groups;
+  }
+
+  /** Selects the epochs in which each group has a delayed link. Prepared ones must not change. */
+  void setLinkEpochs(LongPredicate hasLinks) {
+    this.hasLinks = hasLinks;
   }
 
   Epoch getAppliedEpoch() {
@@ -239,7 +246,7 @@ final class ScriptedManager implements Role {
         groups.stream()
             .map(group -> new GroupLocation(group.id(), group.gateways(), List.of()))
             .toList(),
-        List.of(),
+        List.of(LinkProducer.ROUTE),
         List.of(),
         List.of());
   }
@@ -259,7 +266,7 @@ final class ScriptedManager implements Role {
                         epoch,
                         timingsByEpoch.getOrDefault(epoch.number(), timing),
                         substations,
-                        List.of()))
+                        hasLinks.test(epoch.number()) ? List.of(LinkProducer.LINK) : List.of()))
             .toList();
     long cutTick = cutTicks.getOrDefault(group.id(), 0L);
     return new GroupPlan(

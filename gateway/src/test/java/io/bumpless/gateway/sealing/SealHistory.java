@@ -24,6 +24,7 @@ final class SealHistory {
   private final Simulation simulation;
   private final Timing timing;
   private final Map<Integer, NavigableMap<Long, Release>> releasesByGroup = new TreeMap<>();
+  private final Map<Integer, NavigableMap<Long, Boolean>> linkPresenceByGroup = new TreeMap<>();
   private final Map<Integer, Long> firstActiveTicksByGroup = new HashMap<>();
   private final Map<Input, Byte> senderIndexes = new HashMap<>();
   private final NavigableMap<Long, Long> epochsByTick = new TreeMap<>();
@@ -48,16 +49,26 @@ final class SealHistory {
       long epoch = revision.epoch().number();
       checkInvariant(
           epochsByTick.computeIfAbsent(tick, _ -> epoch) == epoch, "epochs differ", groupId, tick);
+      if (!revision.delayedLinks().isEmpty()) {
+        getLinkPresence(groupId).putIfAbsent(tick, sealed.isLinkPresent(0));
+        checkLink(groupId, tick, sealed.isLinkPresent(0));
+      }
     }
+  }
+
+  /** Returns whether the link was present, for each released tick that has one. */
+  NavigableMap<Long, Boolean> getLinkPresence(int groupId) {
+    return linkPresenceByGroup.computeIfAbsent(groupId, _ -> new TreeMap<>());
   }
 
   /** A record may have inputs before the group's first epoch, which are released as absent. */
   void checkArchived(int groupId, SealRecord sealed) {
     int presentMask = 0;
-    for (int streamId : sealed.streamIds()) {
-      presentMask |= 1 << (streamId - InputFeed.getHandle(groupId, 0));
+    for (int index = 0; index < InputFeed.SUBSTATIONS_PER_GROUP; index++) {
+      presentMask |= sealed.hasInput(InputFeed.getHandle(groupId, index)) ? 1 << index : 0;
     }
     for (var entry : getReleases(groupId).subMap(sealed.tick(), sealed.getEndTick()).entrySet()) {
+      checkLink(groupId, entry.getKey(), sealed.hasInput(LinkProducer.LINK.sealedStreamId()));
       boolean isActive =
           entry.getKey() >= firstActiveTicksByGroup.getOrDefault(groupId, Long.MAX_VALUE);
       checkInvariant(
@@ -101,6 +112,11 @@ final class SealHistory {
       }
     }
     return presentMask;
+  }
+
+  private void checkLink(int groupId, long tick, boolean isPresent) {
+    boolean wasPresent = getLinkPresence(groupId).getOrDefault(tick, isPresent);
+    checkInvariant(wasPresent == isPresent, "the link changed", groupId, tick);
   }
 
   private void checkInvariant(boolean condition, String violation, int groupId, long tick) {

@@ -10,6 +10,7 @@ import io.bumpless.protocol.GatewayCommand;
 import io.bumpless.protocol.GatewayPeerMessage;
 import io.bumpless.protocol.GatewayReport;
 import io.bumpless.protocol.Message;
+import io.bumpless.protocol.StreamMessage;
 import io.bumpless.protocol.StreamReport;
 import io.bumpless.protocol.SubstationRequest;
 import io.bumpless.protocol.api.HistoryStatus;
@@ -19,6 +20,7 @@ import io.bumpless.protocol.substation.InputEntry;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Role;
 import io.bumpless.runtime.storage.AssignmentStore;
+import io.bumpless.stream.RouteIndex;
 import io.bumpless.stream.StreamHub;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -35,6 +37,7 @@ final class SealerRole implements Role {
 
   private final Environment environment;
   private final SealHistory history;
+  private final StreamHub hub;
   private final GroupSealer sealer;
   private final AssignmentStore<GatewayAssignment, GatewayAssignment> assignments;
   private final Map<Integer, GatewayAssignment.GroupPlan> plans = new TreeMap<>();
@@ -43,7 +46,7 @@ final class SealerRole implements Role {
   SealerRole(Environment environment, GatewaySettings settings, SealHistory history) {
     this.environment = environment;
     this.history = history;
-    StreamHub hub = new StreamHub(environment, null);
+    hub = new StreamHub(environment, null);
     sealer = new GroupSealer(environment, hub, settings);
     assignments =
         new AssignmentStore<>(
@@ -60,6 +63,7 @@ final class SealerRole implements Role {
 
   @Override
   public void start() throws IOException {
+    hub.start();
     sealer.start();
     assignments.load();
   }
@@ -67,6 +71,7 @@ final class SealerRole implements Role {
   @Override
   public void handleMessage(String sender, Message message) {
     switch (message) {
+      case StreamMessage streamMessage -> hub.handleMessage(sender, streamMessage);
       case GatewayPeerMessage peerMessage -> sealer.handlePeerMessage(sender, peerMessage);
       case SubstationRequest.Inputs inputs -> submitInputs(inputs);
       case SubstationRequest.Attach attach ->
@@ -104,7 +109,7 @@ final class SealerRole implements Role {
   @Override
   public boolean finishTurn() {
     sealer.finishTurn(this::readReleasedTicks);
-    return sealer.hasPendingWork();
+    return hub.flush() || sealer.hasPendingWork();
   }
 
   private GatewayReport.GroupStatus getStatus(int groupId) {
@@ -122,6 +127,7 @@ final class SealerRole implements Role {
   }
 
   private void applyAssignment(GatewayAssignment assignment) {
+    hub.setRoutes(new RouteIndex(assignment.routes()));
     sealer.applyAssignment(assignment);
     plans.clear();
     readEndTicks

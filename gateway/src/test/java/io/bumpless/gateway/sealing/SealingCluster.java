@@ -20,7 +20,7 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
-/** Simulated gateways with a scripted manager and an input feed, and no workers. */
+/** Simulated gateways with a scripted manager, an input feed and the producer of a delayed link. */
 final class SealingCluster {
   static final int SEGMENT_BYTES = 8 * 1024;
 
@@ -31,6 +31,7 @@ final class SealingCluster {
   final List<SimulatedNode> gateways = new ArrayList<>();
   final ScriptedManager manager;
   final InputFeed feed;
+  final LinkProducer producer;
 
   private final Map<String, SealerRole> newestRoles = new HashMap<>();
   private final List<SealingCounters> counters = new ArrayList<>();
@@ -67,6 +68,7 @@ final class SealingCluster {
     List<String> names = gateways.stream().map(SimulatedNode::getName).toList();
     manager = startRole("manager", environment -> new ScriptedManager(environment, names, timing));
     feed = startRole("feed", environment -> new InputFeed(environment, manager));
+    producer = startRole(LinkProducer.NAME, environment -> new LinkProducer(environment, timing));
     for (int index = 0; index < groupCount; index++) {
       manager.addGroup();
     }
