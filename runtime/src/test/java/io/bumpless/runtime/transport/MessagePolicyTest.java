@@ -3,6 +3,8 @@ package io.bumpless.runtime.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bumpless.protocol.ArtifactMessage;
+import io.bumpless.protocol.AssignmentMessage;
+import io.bumpless.protocol.ClusterFileMessage;
 import io.bumpless.protocol.GatewayCommand;
 import io.bumpless.protocol.GatewayPeerMessage;
 import io.bumpless.protocol.GatewayReport;
@@ -20,13 +22,13 @@ import io.bumpless.protocol.WorkerPeerMessage;
 import io.bumpless.protocol.WorkerReport;
 import io.bumpless.runtime.security.Identity.Kind;
 import java.lang.reflect.Array;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class MessagePolicyTest {
+  private static final String NODE = "(MANAGER|GATEWAY|WORKER)";
   private static final String CLIENT =
       "(SUBSTATION|CONCENTRATOR|VIEWER|OPERATOR|APPROVER|ADMINISTRATOR)";
   private static final Map<Class<?>, String> ALLOWED_ROUTES =
@@ -37,6 +39,11 @@ class MessagePolicyTest {
           Map.entry(LineageMessage.Activation.class, "MANAGER>(GATEWAY|WORKER)"),
           Map.entry(LineageMessage.QueryLastInput.class, "MANAGER>GATEWAY"),
           Map.entry(LineageMessage.LastInput.class, "GATEWAY>MANAGER"),
+          Map.entry(AssignmentMessage.Update.class, "MANAGER>(GATEWAY|WORKER)"),
+          Map.entry(AssignmentMessage.MissingBase.class, "(GATEWAY|WORKER)>MANAGER"),
+          Map.entry(ClusterFileMessage.Offer.class, NODE + ">MANAGER"),
+          Map.entry(ClusterFileMessage.Request.class, ".*>" + NODE),
+          Map.entry(ClusterFileMessage.Files.class, NODE + ">.*"),
           Map.entry(TraceRequest.class, "MANAGER>(GATEWAY|WORKER)"),
           Map.entry(TraceReply.class, "(GATEWAY|WORKER)>MANAGER"),
           Map.entry(ArtifactMessage.Request.class, "(MANAGER|WORKER)>MANAGER"),
@@ -55,12 +62,7 @@ class MessagePolicyTest {
 
   @Test
   void allowsEachFamilyOnlyBetweenItsKinds() throws Exception {
-    List<Class<?>> families = new ArrayList<>(List.of(Message.class.getPermittedSubclasses()));
-    families.remove(LineageMessage.class);
-    families.addAll(List.of(LineageMessage.class.getPermittedSubclasses()));
-    families.remove(ArtifactMessage.class);
-    families.addAll(List.of(ArtifactMessage.class.getPermittedSubclasses()));
-    for (Class<?> family : families) {
+    for (Class<?> family : listFamilies(Message.class)) {
       Message message = createMessage(family);
       for (Kind sender : Kind.values()) {
         for (Kind receiver : Kind.values()) {
@@ -71,6 +73,17 @@ class MessagePolicyTest {
         }
       }
     }
+  }
+
+  /** Returns the subtypes of {@code type} that have allowed routes, and fails if one has none. */
+  private static List<Class<?>> listFamilies(Class<?> type) {
+    if (ALLOWED_ROUTES.containsKey(type)) {
+      return List.of(type);
+    }
+    assertThat(type.isSealed()).as("ALLOWED_ROUTES covers %s", type.getName()).isTrue();
+    return Stream.of(type.getPermittedSubclasses())
+        .flatMap(subtype -> listFamilies(subtype).stream())
+        .toList();
   }
 
   /** Returns a message of {@code type} whose components are zero or null. */
