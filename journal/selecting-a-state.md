@@ -65,6 +65,22 @@ The two builds alternated. No cycle was missed. The figures are cycles per secon
 
 The second build also has tracing, hedged frames and the new sealing, so the table does not tell what the hash costs a built-in type. Its first run waited 15 s for virtual CPUs.
 
+## A power loss everywhere
+
+At first only a running gateway knew the delivered hash, so after a power loss everywhere a replay with other values continued unnoticed. That made bugs 1, 3, 141, 225 and 260 silent in the one
+case in which they are most likely. A gateway now stores each feed's hash at the last logged tick, whenever it syncs its results, and checks the first frame after a restart against it.
+
+| where to store it | verdict |
+| --- | --- |
+| In each result block | Exact, but clients read those blocks in a released format |
+| On the workers | A further fsync each second, and a worker does not know what was delivered |
+| In a file of its own | Two more fsyncs each second on the disk that seals |
+| In the file of the cycle counts, which was already replaced each second | Chosen. A crash between that write and the sync of the results costs one gateway its check, but not its peers |
+
+A difference that begins in the last second is still unnoticed, because no gateway has its results. Only an fsync before each delivery would show it, which [bug 1](bug-1-delivered-ticks-failed.md) measured and rejected.
+
+A nondeterministic successor of a version whose replicas already differed is failed only in a second dispute. `LateDisputeTest` therefore waits up to 20 s for it, where the recording took 10 s.
+
 ## Data of earlier releases
 
 Their resolutions logged outputs that this release cannot use. `FormatThreeTrust` decodes those records and marks what is unfinished, and a manager refuses to start if its log ends with such a mark.

@@ -22,7 +22,7 @@ public final class FormatVersions {
 
   public static final int SEAL_LOG = 3;
   public static final int RESULT_LOG = 3;
-  public static final int CYCLE_COUNTS = 1;
+  public static final int CYCLE_COUNTS = 2;
 
   /** The index of a worker's checkpoint file. */
   public static final int CHECKPOINT = 1;

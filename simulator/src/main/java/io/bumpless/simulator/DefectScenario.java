@@ -119,6 +119,7 @@ final class DefectScenario {
   }
 
   private void injectFault() {
+    checker.allowDisputeDelay(Duration.ofNanos(FaultInjector.MAX_LONG_DURATION_NS));
     faults.injectFault(faults.chooseNode().name(), faults.chooseFault(Fault.ALL));
   }
 

@@ -22,7 +22,7 @@ final class FaultInjector {
   private static final long MAX_SHORT_DURATION_NS = 3_000_000_000L;
 
   /** Long enough for the manager to repair the replicas of the node. */
-  private static final long MAX_LONG_DURATION_NS = 20_000_000_000L;
+  static final long MAX_LONG_DURATION_NS = 20_000_000_000L;
 
   private static final long MAX_CLOCK_OFFSET_US = 2_000_000;
   private static final SimulatedNetwork.Conditions BAD_LINK =

@@ -1,5 +1,6 @@
 package io.bumpless.simulator;
 
+import java.time.Duration;
 import io.bumpless.client.substation.Command;
 import io.bumpless.client.substation.CycleResult;
 import io.bumpless.client.substation.InputAnswer;
@@ -25,10 +26,15 @@ import org.jspecify.annotations.Nullable;
  * depends on every version and input upstream, so equal commands show P1, P4, P5 and P6.
  */
 final class HistoryChecker {
+  /** A dispute without further faults has chosen its candidates after this many ticks. */
+  private static final long MAX_GAP_TICKS = 40;
+
   private final SubstationFeed feed;
   private final @Nullable SelectionMonitor selections;
   private final Map<Long, String> resetComponentsByTick = new HashMap<>();
   private final Map<String, Long> expectedEpochs = new HashMap<>();
+
+  private long maxGapTicks = MAX_GAP_TICKS;
 
   /** Accepts no selected state and no absent command. */
   HistoryChecker(SubstationFeed feed) {
@@ -47,11 +53,21 @@ final class HistoryChecker {
     resetComponentsByTick.put(tick, component);
   }
 
+  /** For a run in which a fault delays the dispute by up to {@code delay}. */
+  void allowDisputeDelay(Duration delay) {
+    maxGapTicks = MAX_GAP_TICKS + feed.getTiming().countTicks(delay.toNanos() / 1000);
+  }
+
   /** Ends the load, waits for the outstanding results, and checks every cycle. */
   void checkHistory(List<Activation> activations) {
     feed.drainCycles();
     Set<AbsentLink> absentLinks =
         feed.readAbsentLinks(activations.getFirst().status().activationTick());
+    if (selections != null && selections.getMaxGapTicks() > maxGapTicks) {
+      throw new AssertionError(
+          "P2: a selection has made %d ticks absent; maxGapTicks=%d"
+              .formatted(selections.getMaxGapTicks(), maxGapTicks));
+    }
     long minGapTick = findFirstDefectTick(activations);
     Deque<Activation> remaining = new ArrayDeque<>(activations);
     List<SubstationSpec> substations = List.of();

@@ -67,6 +67,10 @@ final class SelectionMonitor {
                     && id.tick() <= gap.lastTick());
   }
 
+  long getMaxGapTicks() {
+    return gaps.stream().mapToLong(gap -> gap.lastTick() + 1 - gap.firstTick()).max().orElse(0);
+  }
+
   /** Returns a network filter that drops nothing. */
   SimulatedNetwork.Filter createFilter() {
     return new AssignmentFilter(this::hasLoggedSelection)

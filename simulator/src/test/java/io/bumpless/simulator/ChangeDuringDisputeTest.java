@@ -1,5 +1,6 @@
 package io.bumpless.simulator;
 
+import java.time.Duration;
 import static io.bumpless.simulator.Probes.createDefectiveRelay;
 import static io.bumpless.simulator.Probes.createNetwork;
 import static io.bumpless.simulator.Probes.createProbe;
@@ -26,6 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ChangeDuringDisputeTest {
   private final FaultFixture fixture = new FaultFixture(1, 3);
   private final Testbed testbed = fixture.testbed;
+  private final HistoryChecker checker = new HistoryChecker(testbed);
   private Runnable onActivation = () -> {};
 
   @ParameterizedTest
@@ -140,6 +142,7 @@ class ChangeDuringDisputeTest {
   @ParameterizedTest
   @CsvSource({"gateway-0, true", "gateway-1, true", "gateway-0, false", "gateway-1, false"})
   void restartedLinkPassesNoValueFromUnselectedSteps(String gateway, boolean isCommanding) {
+    checker.allowDisputeDelay(Duration.ofSeconds(3));
     onActivation =
         () -> {
           fixture.crashNodes(NodeRole.MANAGER);
@@ -179,7 +182,7 @@ class ChangeDuringDisputeTest {
     long recoveredTick = testbed.getCurrentTick();
     fixture.runSeconds(1);
 
-    new HistoryChecker(testbed).checkHistory(fixture.activations);
+    checker.checkHistory(fixture.activations);
     testbed.checkDeadlines(result -> result.tick() >= recoveredTick);
   }
 

@@ -1,5 +1,8 @@
 package io.bumpless.simulator;
 
+import io.bumpless.protocol.api.Administration;
+import io.bumpless.protocol.api.OperatorService;
+import java.util.Collection;
 import static io.bumpless.simulator.NetworkGenerator.TIMING;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -30,6 +33,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A resolution changes no tick that a gateway has delivered. */
 class DeliveredResultTest {
+  enum Restart { PROCESSES, MACHINES, ALL_MACHINES }
+
   private final FaultFixture fixture =
       new FaultFixture(1, SimulatedCluster.createTopology(3, 5, 3, 0), ManagerSettings.DEFAULT);
   private final Testbed testbed = fixture.testbed;
@@ -46,21 +51,7 @@ class DeliveredResultTest {
 
   /** The listed consumers restart before and after the resolution. */
   private void checkLostState(List<String> earlyWorkers, List<String> lateWorkers) {
-    DefectiveArtifact.uploadJar(testbed);
-    fixture.applyNetwork(createNetwork(1, Defect.NONE, 0));
-    fixture.waitForCutAfter(0);
-    fixture.runSeconds(2);
-    fixture.simulation.runFor(
-        Duration.of(
-            TIMING.getStartUs(testbed.getCurrentTick() + 2) - 2000 - fixture.simulation.getUnixUs(),
-            ChronoUnit.MICROS));
-    long lossTick = testbed.getCurrentTick() + 1;
-    for (String name : List.of("worker-3", "worker-4")) {
-      SimulatedNode worker = fixture.simulation.getNode(name);
-      worker.crash();
-      worker.setStorage(new MemoryStorage());
-      worker.start();
-    }
+    long lossTick = loseSourceState();
     fixture.restartNodes(earlyWorkers);
     fixture.waitForResolution(Resolution.Kind.SELECTION_LOGGED);
     fixture.restartNodes(lateWorkers);
@@ -75,6 +66,21 @@ class DeliveredResultTest {
             new Activation(
                 createNetwork(1, Defect.THROW, lossTick), fixture.activations.getFirst().status()),
             fixture.activations.getLast()));
+  }
+
+  /** Replaces the disks of both replicas of the source. Returns its first tick without a command. */
+  private long loseSourceState() {
+    DefectiveArtifact.uploadJar(testbed);
+    fixture.applyNetwork(createNetwork(1, Defect.NONE, 0));
+    fixture.waitForCutAfter(0);
+    fixture.runSeconds(2);
+    fixture.simulation.runFor(
+        Duration.of(
+            TIMING.getStartUs(testbed.getCurrentTick() + 2) - 2000 - fixture.simulation.getUnixUs(),
+            ChronoUnit.MICROS));
+    long lossTick = testbed.getCurrentTick() + 1;
+    List.of("worker-3", "worker-4").forEach(fixture::replaceDisk);
+    return lossTick;
   }
 
   @ParameterizedTest
@@ -169,9 +175,40 @@ class DeliveredResultTest {
     }
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void restartOfALostStatesConsumersIsReportedAndKeepsTheLoggedResults(Restart restart) {
+    long lossTick = loseSourceState();
+    List<String> consumers = List.of("worker-0", "worker-1", "worker-2");
+    switch (restart) {
+      case PROCESSES -> fixture.restartProcesses(consumers);
+      case MACHINES -> fixture.restartNodes(consumers);
+      case ALL_MACHINES -> fixture.restartAllNodes();
+    }
+    waitForProblem(Problem.Kind.COMPONENT_FAILED);
+
+    assertThat(testbed.callLeader(OperatorService::getAdministration).actions())
+        .extracting(Administration.Action::description)
+        .anyMatch(line -> line.contains("no worker has the state of source"))
+        .anyMatch(line -> line.contains("no replica of a-relay has kept the state behind"));
+    fixture.applyNetwork(createNetwork(2, Defect.NONE, 0));
+    fixture.runSeconds(2);
+    long recoveredTick = testbed.getCurrentTick();
+    fixture.runSeconds(1);
+    testbed.feed.drainCycles();
+    testbed.checkDeadlines(result -> result.tick() >= recoveredTick);
+    Collection<CycleResult> results = testbed.feed.getResults().values();
+    assertThat(results).noneMatch(result -> result.tick() >= recoveredTick && result.hasFailed());
+    // The gateways write their results once a second.
+    long loggedTick = restart == Restart.ALL_MACHINES ? lossTick - 2 * TIMING.rateHz() : lossTick;
+    new ResultLogCheck(testbed)
+        .checkResults(results.stream().filter(result -> result.tick() < loggedTick).toList());
+  }
+
   @Test
   @ExpectedToFail(
-      "Bug 3: only the running consumers have the effect of a lost state's last outputs")
+      value = "Bug 3: only the running consumers have the effect of a lost state's last outputs",
+      withExceptions = AssertionError.class)
   void restartedConsumersOfALostStateKeepTheDeliveredTicks() {
     checkLostState(List.of("worker-0", "worker-1", "worker-2"), List.of());
   }

@@ -99,6 +99,12 @@ final class FaultFixture {
     }
   }
 
+  void restartAllNodes() {
+    for (NodeRole role : NodeRole.values()) {
+      restartNodes(testbed.getNames(role));
+    }
+  }
+
   /** Unlike {@link #restartNodes}, it keeps the unsynced writes. */
   void restartProcesses(List<String> names) {
     for (String name : names) {

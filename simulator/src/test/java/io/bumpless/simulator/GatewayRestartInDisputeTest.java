@@ -1,5 +1,6 @@
 package io.bumpless.simulator;
 
+import io.bumpless.client.substation.CycleResult;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -123,42 +124,10 @@ class GatewayRestartInDisputeTest {
   }
 
   private void assertDeliveredCommandIsLogged(long tick) {
-    List<byte[]> records = new ArrayList<>();
-    fixture
-        .simulation
-        .addNode(
-            "reader",
-            environment ->
-                new Role() {
-                  @Override
-                  public void start() {
-                    for (String gateway : testbed.getNames(NodeRole.GATEWAY)) {
-                      environment
-                          .transport()
-                          .send(
-                              gateway,
-                              Transport.TrafficClass.BULK,
-                              new SubstationRequest.Explain("a", tick));
-                    }
-                  }
-
-                  @Override
-                  public void handleMessage(String sender, Message message) {
-                    records.add(
-                        requireNonNull(((SubstationReply.Explanation) message).cycle()).record());
-                  }
-
-                  @Override
-                  public boolean finishTurn() {
-                    return false;
-                  }
-                })
-        .start();
-    fixture.runSeconds(1);
-    var result =
+    CycleResult result =
         requireNonNull(testbed.feed.getResults().get(new SubstationFeed.CycleId("a", tick)));
-    byte[] expected = requireNonNull(result.command()).payload();
-    assertThat(records).hasSize(3).allSatisfy(record -> assertThat(record).endsWith(expected));
+    assertThat(result.command()).isNotNull();
+    new ResultLogCheck(testbed).checkResults(List.of(result));
   }
 
   /**

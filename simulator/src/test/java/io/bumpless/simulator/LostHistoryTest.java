@@ -40,7 +40,7 @@ class LostHistoryTest {
 
   @Test
   @ExpectedToFail(
-      "Bug 1: the delivered outputs of nondeterministic code exist nowhere after a restart")
+      value = "Bug 1: the delivered outputs of nondeterministic code exist nowhere after a restart", withExceptions = AssertionError.class)
   void consumerOfANondeterministicComponentKeepsItsSumThroughARestart() {
     checkRestart(fixture::restartProcesses);
 
@@ -51,6 +51,27 @@ class LostHistoryTest {
   @ValueSource(booleans = {false, true})
   void restartOfAllWorkersIsReportedAndDeliversNoOtherHistory(boolean isPowerLoss) {
     checkRestart(isPowerLoss ? fixture::restartNodes : fixture::restartProcesses);
+  }
+
+  /** The inputs pause first, because a gateway's disk lacks the results of the last second. */
+  @Test
+  void powerLossEverywhereIsReportedAndDeliversNoOtherHistory() {
+    checkRestart(
+        _ -> {
+          testbed.feed.setSubstations(List.of());
+          fixture.runSeconds(2);
+          fixture.restartAllNodes();
+          testbed.feed.setSubstations(List.of("a"));
+        });
+  }
+
+  @Test
+  void powerLossEverywhereUnderLoadIsReported() {
+    runUntilAfterACut();
+    fixture.restartAllNodes();
+
+    fixture.waitForResolution(Resolution.Kind.HISTORY_LOST);
+    fixture.waitForProblem(Problem.Kind.COMPONENT_FAILED);
   }
 
   /** The replay has another value for the tick that only the other gateways have delivered. */
@@ -140,12 +161,16 @@ class LostHistoryTest {
     checkFailureAndRemedy(createNetwork(1L << 60));
   }
 
-  private void checkRestart(Consumer<List<String>> restartWorkers) {
+  private void runUntilAfterACut() {
     testbed.callLeader(service -> service.storeArtifact(SHA256, JAR));
     long firstTick = testbed.getCurrentTick() + 200;
     fixture.applyNetwork(createNetwork(firstTick));
     fixture.waitForCutAfter(firstTick + 100);
     fixture.runSeconds(2);
+  }
+
+  private void checkRestart(Consumer<List<String>> restartWorkers) {
+    runUntilAfterACut();
 
     restartWorkers.accept(testbed.getNames(NodeRole.WORKER));
     fixture.runSeconds(8);
@@ -171,6 +196,8 @@ class LostHistoryTest {
         .hasSizeGreaterThan(deliveredSums.size())
         .startsWith(deliveredSums.toArray(Long[]::new));
     assertThat(testbed.feed.getResults().values()).allMatch(result -> result.conflictCount() == 0);
+    fixture.runSeconds(2);
+    new ResultLogCheck(testbed).checkResults(List.copyOf(testbed.feed.getResults().values()));
   }
 
   private static Network createNetwork(long firstTick) {

@@ -1,5 +1,6 @@
 package io.bumpless.gateway.delivery;
 
+import java.util.Optional;
 import io.bumpless.protocol.GatewayAssignment.CommandGap;
 import io.bumpless.stream.Frame;
 import io.bumpless.stream.Subscription;
@@ -136,6 +137,28 @@ final class CommandFeed {
     hashedTick = tick;
     historyHash = (int) hash;
     continuity = Continuity.CHAINED;
+  }
+
+  HistoryMark.Feed identify(int groupId) {
+    return new HistoryMark.Feed(groupId, streamId, generation);
+  }
+
+  /** Returns the mark before {@code tick}, whose frame must not be released yet, if it is known. */
+  Optional<HistoryMark> createMark(int groupId, long tick, Frame frame) {
+    if (continuity == Continuity.OPEN || hashedTick < tick - 1) {
+      return Optional.empty();
+    }
+    if (hashedTick == tick - 1) {
+      return Optional.of(new HistoryMark(identify(groupId), hashedTick, hashedEpoch, historyHash));
+    }
+    return Optional.ofNullable(tick < nextTick ? readFrame(tick, frame) : null)
+        .map(found -> new HistoryMark(identify(groupId), tick - 1, frame.getEpoch(), frame.getPreviousHash(found.slot())));
+  }
+
+  void restoreMark(@Nullable HistoryMark mark) {
+    if (mark != null) {
+      recordDelivery(mark.tick(), mark.epoch(), mark.historyHash());
+    }
   }
 
   boolean isForked() {

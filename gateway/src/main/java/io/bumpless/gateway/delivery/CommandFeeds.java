@@ -82,6 +82,7 @@ final class CommandFeeds {
       feeds[index] = new CommandFeed(index, revision.substations().get(index).commandStreamId());
       indexesByStream.put(feeds[index].streamId, index);
       applyResolutions(feeds[index]);
+      feeds[index].restoreMark(context.counts().findLoadedMark(feeds[index].identify(groupId)));
     }
     subscriptions = subscribe(null);
   }
@@ -124,6 +125,14 @@ final class CommandFeeds {
         .filter(CommandFeed::isForked)
         .map(feed -> new StreamReport.Position(feed.streamId, Math.max(feed.nextTick, firstTick)))
         .toList();
+  }
+
+  /** Adds the mark of each feed whose hash before the first pending tick is known. */
+  void collectMarks(List<HistoryMark> marks) {
+    long tick = receiver.getFirstPendingTick();
+    for (CommandFeed feed : feeds) {
+      feed.createMark(groupId, tick, frame).ifPresent(marks::add);
+    }
   }
 
   /** Follows the hub's routes and the gaps. A delivered command stays as it is. */

@@ -1,5 +1,8 @@
 package io.bumpless.gateway.delivery;
 
+import org.jspecify.annotations.Nullable;
+import java.util.HashMap;
+import io.bumpless.model.Since;
 import io.bumpless.protocol.Codec;
 import io.bumpless.protocol.FormatVersions;
 import io.bumpless.protocol.GatewayAssignment.GroupPlan;
@@ -18,15 +21,19 @@ import java.util.stream.Collectors;
 
 /**
  * Stores the {@link CycleCounters} of the hosted groups and sends them to peers. A gateway reports
- * only stored counts, so none falls when it restarts.
+ * only stored counts, so none falls when it restarts. The same file has the {@link HistoryMark}s,
+ * which thus cost no further fsync.
  */
 final class CycleCountStore {
-  private static final Codec<CycleCounts> CODEC = Codec.of(CycleCounts.class);
+  private static final Codec<Content> CODEC = Codec.of(Content.class);
+
+  private record Content(List<GroupCounts> groups, @Since(2) List<HistoryMark> marks) {}
 
   private final Environment environment;
   private final AtomicFile file;
   private final Map<Integer, CycleCounters> countersByGroupId = new TreeMap<>();
   private final Map<Integer, GroupCounts> storedCountsByGroupId = new TreeMap<>();
+  private final Map<HistoryMark.Feed, HistoryMark> loadedMarks = new HashMap<>();
   private List<GroupPlan> groups = List.of();
   private boolean isWriting;
 
@@ -37,11 +44,17 @@ final class CycleCountStore {
 
   /** Reads the stored counts. Blocks on storage. */
   void loadCounts() throws IOException {
-    for (GroupCounts counts :
-        file.read().map(CODEC::decode).map(CycleCounts::groups).orElse(List.of())) {
+    Content content = file.readRecord(Content.class).orElse(new Content(List.of(), List.of()));
+    content.marks().forEach(mark -> loadedMarks.put(mark.feed(), mark));
+    for (GroupCounts counts : content.groups()) {
       getCounters(counts.groupId()).restoreCounts(counts);
       storedCountsByGroupId.put(counts.groupId(), counts);
     }
+  }
+
+  /** Returns the mark that the previous process has stored, or null. */
+  @Nullable HistoryMark findLoadedMark(HistoryMark.Feed feed) {
+    return loadedMarks.get(feed);
   }
 
   void setGroups(List<GroupPlan> hostedGroups) {
@@ -69,28 +82,33 @@ final class CycleCountStore {
     }
   }
 
-  /** Sends the counts to peers and starts to store them. */
+  /** Ends an interval, and sends the counts to peers. */
   void publishCounts() {
-    List<GroupCounts> allCounts = new ArrayList<>();
     Map<String, List<GroupCounts>> countsByPeer = new TreeMap<>();
     for (GroupPlan group : groups) {
       CycleCounters counters = getCounters(group.groupId());
       counters.finishInterval();
-      allCounts.add(counters.getCounts(group.groupId()));
+      GroupCounts counts = counters.getCounts(group.groupId());
       for (String gateway : group.gateways()) {
-        countsByPeer.computeIfAbsent(gateway, _ -> new ArrayList<>()).add(allCounts.getLast());
+        countsByPeer.computeIfAbsent(gateway, _ -> new ArrayList<>()).add(counts);
       }
     }
     countsByPeer.remove(environment.nodeName());
     countsByPeer.forEach(
         (peer, counts) -> environment.transport().send(peer, new CycleCounts(counts)));
+  }
+
+  /** Starts to store the counts and {@code marks}, unless the previous write is still running. */
+  void storeCounts(List<HistoryMark> marks) {
+    List<GroupCounts> allCounts =
+        groups.stream().map(GroupPlan::groupId).map(id -> getCounters(id).getCounts(id)).toList();
     if (!isWriting && !allCounts.isEmpty()) {
       isWriting = true;
       environment
           .scheduler()
           .execute(
               Scheduler.Lane.DISK,
-              () -> file.write(CODEC.encode(new CycleCounts(allCounts))),
+              () -> file.write(CODEC.encode(new Content(allCounts, marks))),
               () -> {
                 isWriting = false;
                 allCounts.forEach(counts -> storedCountsByGroupId.put(counts.groupId(), counts));

@@ -186,6 +186,9 @@ public final class Delivery {
 
   private void startSync() {
     isSyncDue = false;
+    List<HistoryMark> marks = new ArrayList<>();
+    groups.forEach(group -> group.window.feeds.collectMarks(marks));
+    context.counts().storeCounts(marks);
     context.log().startSync();
   }
 

@@ -111,6 +111,10 @@ final class RevisionFeeds {
     return deliveries;
   }
 
+  void collectMarks(List<HistoryMark> marks) {
+    streamOpenFeeds().forEach(feeds -> feeds.collectMarks(marks));
+  }
+
   List<StreamReport.Position> listForks() {
     return startedFeeds.stream().flatMap(feeds -> feeds.listForks().stream()).toList();
   }

@@ -70,7 +70,7 @@ class SchemaTest {
             "cycle-counts",
             1,
             FormatVersions.CYCLE_COUNTS,
-            "protocol.ResultPeerMessage$CycleCounts"),
+            "gateway.delivery.CycleCountStore$Content"),
         new Format(
             "trace", FormatVersions.TRACE, FormatVersions.TRACE, "runtime.trace.TraceFile$Entry"),
         new Format("seal-log", 1, FormatVersions.SEAL_LOG, "gateway.sealing.SealLogEntry"),

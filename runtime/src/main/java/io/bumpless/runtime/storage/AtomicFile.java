@@ -1,5 +1,6 @@
 package io.bumpless.runtime.storage;
 
+import io.bumpless.protocol.Codec;
 import io.bumpless.runtime.Storage;
 import io.bumpless.runtime.StorageFile;
 import java.io.IOException;
@@ -30,6 +31,13 @@ public final class AtomicFile {
   /** Returns the content only if its version is at most {@code lastVersion}. */
   public Optional<ByteBuffer> readOutdated(int lastVersion) throws IOException {
     return read(1, lastVersion);
+  }
+
+  /** Decodes the content of any version. Returns nothing if the file is missing or corrupt. */
+  public <T> Optional<T> readRecord(Class<T> type) throws IOException {
+    // The content follows the version.
+    return read(1, formatVersion)
+        .map(payload -> Codec.of(type, payload.getInt(payload.position() - Integer.BYTES)).decode(payload));
   }
 
   private Optional<ByteBuffer> read(int firstVersion, int lastVersion) throws IOException {
