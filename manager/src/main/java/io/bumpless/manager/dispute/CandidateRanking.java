@@ -36,9 +36,7 @@ final class CandidateRanking {
 
   private record Mark(int streamId, long tick, int hash) {}
 
-  private final Evidence evidence;
-  private final long candidateTick;
-  private final Map<Integer, DeployedComponent> componentsById = new HashMap<>();
+  private final Map<Integer, ComponentEvidence> componentsById = new HashMap<>();
 
   /** The newest hash of each stream on which a delivered value depends. */
   private final Map<Integer, Mark> deliveredMarks;
@@ -49,24 +47,22 @@ final class CandidateRanking {
    */
   private final Map<Integer, Mark> expectedMarks;
 
-  CandidateRanking(Evidence evidence, List<DeployedComponent> scope, long candidateTick) {
-    this.evidence = evidence;
-    this.candidateTick = candidateTick;
+  CandidateRanking(List<ComponentEvidence> scope) {
     scope.forEach(component -> componentsById.put(component.streamId(), component));
     List<Mark> marks =
         scope.stream()
-            .flatMap(component -> evidence.getDeliveries(component).stream())
+            .flatMap(component -> component.deliveries().stream())
             .map(delivery -> new Mark(delivery.streamId(), delivery.tick(), delivery.historyHash()))
             .toList();
     deliveredMarks = traceMarks(marks);
     expectedMarks = traceMarks(marks.stream().map(this::replaceIfLost).toList());
   }
 
-  Candidates rankCandidates(DeployedComponent component) {
-    Hosting hosting = evidence.getOverlapHosting(component);
-    Map<String, Integer> digests =
-        evidence.snapshots.getDigests(component.streamId(), candidateTick);
-    Map<String, ReplicaHistory> histories = evidence.getHistories(component.streamId());
+  Candidates rankCandidates(int streamId) {
+    ComponentEvidence component = getComponent(streamId);
+    Hosting hosting = component.hosting();
+    Map<String, Integer> digests = component.digests();
+    Map<String, ReplicaHistory> histories = component.histories();
     Mark mark = deliveredMarks.get(component.streamId());
     Function<String, Match> getMatch = host -> compareHistory(histories.get(host), mark);
     Map<String, Long> sharedTicks = new HashMap<>();
@@ -91,17 +87,18 @@ final class CandidateRanking {
                 .map(digests::get)
                 .distinct()
                 .count(),
-        findBindingStep(component, hosting));
+        findBindingStep(component));
   }
 
-  private @Nullable Step findBindingStep(DeployedComponent component, Hosting hosting) {
+  private @Nullable Step findBindingStep(ComponentEvidence component) {
+    Hosting hosting = component.hosting();
     Mark mark = expectedMarks.get(component.streamId());
     if (mark == null) {
       return null;
     }
     // Where the first copy counts, a delivered value may be the wrong one of two. Only what both
     // have computed is binding.
-    Map<String, ReplicaHistory> histories = evidence.getHistories(component.streamId());
+    Map<String, ReplicaHistory> histories = component.histories();
     boolean isContested =
         hosting.createRoute(false, 0).hasUnvotedReplicas()
             && listHistories(mark, Match.DIFFERENT).findAny().isPresent();
@@ -139,20 +136,18 @@ final class CandidateRanking {
 
   /** Returns what the last step of each revision up to {@code tick} has read. */
   private List<Mark> listInputMarks(ReplicaHistory history, long tick) {
-    DeployedComponent component = requireNonNull(componentsById.get(history.streamId()));
-    Deployment deployment = evidence.getDeployment();
     List<Mark> marks = new ArrayList<>();
     long lastTick = tick;
-    for (Revision revision : component.revisions().reversed()) {
-      long firstTick = deployment.getActivationTick(revision.epoch());
+    for (ComponentEvidence.Inputs revision : getComponent(history.streamId()).revisions().reversed()) {
+      long firstTick = revision.firstTick();
       Step step = history.findStep(lastTick);
       if (step != null
           && step.tick() >= firstTick
-          && step.inputHashes().size() == revision.inputStreamIds().size()) {
+          && step.inputHashes().size() == revision.streamIds().size()) {
         for (int index = 0; index < step.inputHashes().size(); index++) {
           marks.add(
               new Mark(
-                  revision.inputStreamIds().get(index),
+                  revision.streamIds().get(index),
                   step.tick(),
                   step.inputHashes().get(index)));
         }
@@ -170,14 +165,18 @@ final class CandidateRanking {
     List<Step> steps =
         listHistories(mark, Match.DIFFERENT).map(history -> history.findStep(mark.tick())).toList();
     boolean isLost =
-        steps.size() == evidence.getHistories(mark.streamId()).size()
+        steps.size() == getComponent(mark.streamId()).histories().size()
             && steps.stream().distinct().count() == 1;
     return isLost ? new Mark(mark.streamId(), mark.tick(), steps.getFirst().hash()) : mark;
   }
 
   private Stream<ReplicaHistory> listHistories(Mark mark, Match match) {
-    return evidence.getHistories(mark.streamId()).values().stream()
+    return getComponent(mark.streamId()).histories().values().stream()
         .filter(history -> compareHistory(history, mark) == match);
+  }
+
+  private ComponentEvidence getComponent(int streamId) {
+    return requireNonNull(componentsById.get(streamId));
   }
 
   private static Match compareHistory(@Nullable ReplicaHistory history, @Nullable Mark mark) {

@@ -218,7 +218,7 @@ public final class DisputeResolver {
         || isDeliveredHistoryUnknown()) {
       return;
     }
-    CandidateRanking ranking = new CandidateRanking(evidence, scope, halting.candidateTick());
+    CandidateRanking ranking = new CandidateRanking(scope.stream().map(component -> ComponentEvidence.collect(evidence, component, halting.candidateTick())).toList());
     if (halting.isReproducible()) {
       recomputeScope(
           component ->
@@ -228,9 +228,9 @@ public final class DisputeResolver {
                   halting.candidateTick(),
                   1,
                   List.of(),
-                  ranking.rankCandidates(component)));
+                  ranking.rankCandidates(component.streamId())));
     } else {
-      selectCandidates(halting, ranking::rankCandidates, Map.of());
+      selectCandidates(halting, component -> ranking.rankCandidates(component.streamId()), Map.of());
     }
   }
 
