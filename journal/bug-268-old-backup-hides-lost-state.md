@@ -6,9 +6,9 @@
 
 **Fix.** `restore` takes the failures from the backup's audit record. A component that a failure names after the last applied change stays failed.
 
-**Open, and not decidable.** The record does not tell which components a change has edited, and a failure names only five. After a later change, a component that is still failed
-looks like one that was repaired. Failing both would stop healthy components after a disaster, so `restore` names them and runs them.
+**Second fix.** The record does not tell which components a change has edited, and a failure names only five. After a later change, a component that is still failed
+looks like one that was repaired. Failing both would stop healthy components after a disaster, so `restore` used to name them and run them. It now refuses before it sends anything, until the operator answers with `--still-failed`.
 
-**Cost.** None.
+**Cost.** One more option for such a restore.
 
-**Test.** `BackupManifestTest`. Its test of the open part is expected to fail.
+**Test.** `BackupManifestTest`.

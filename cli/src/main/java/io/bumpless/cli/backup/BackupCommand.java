@@ -47,7 +47,8 @@ public final class BackupCommand extends OperatorCommand {
     try {
       BackupManifest manifest = writeBackup(client, partial);
       partial.publishAs(target);
-      manifest.describeFailures().forEach(output::printProgress);
+      BackupManifest.describeFailures(manifest.listFailedComponents(null))
+          .ifPresent(output::printProgress);
       long oldestTick = Collections.min(manifest.ticksByRegion().values());
       output.printResult(
           new Summary(

@@ -1,5 +1,9 @@
 package io.bumpless.cli.backup;
 
+import static java.util.Objects.requireNonNullElse;
+
+import io.bumpless.cli.CommandException;
+import io.bumpless.cli.ExitCode;
 import io.bumpless.cli.Text;
 import io.bumpless.manager.migration.FormatTwoStateLosses;
 import io.bumpless.manager.state.AuditRecord;
@@ -12,6 +16,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.stream.Collectors;
@@ -63,28 +68,44 @@ record BackupManifest(
         .toList();
   }
 
-  List<String> listFailedComponents() throws IOException {
-    return failedComponents == null
-        ? listLoggedFailures(AuditRecord.Failure.CERTAIN)
-        : failedComponents;
-  }
-
-  List<String> describeFailures() throws IOException {
-    List<String> warnings = new ArrayList<>();
-    List<String> failedNames = listFailedComponents();
-    if (!failedNames.isEmpty()) {
-      warnings.add(
-          "warning: failed components, whose true state may be lost: %s. After a restore, every step fails until a change replaces, resets or removes the component"
-              .formatted(Text.formatNames(failedNames)));
-    }
+  /**
+   * Returns the components that stay failed after a restore.
+   *
+   * @param stillFailedNames the operator's answer for a backup that does not tell, or null
+   * @throws CommandException if that answer is needed, or names another component
+   */
+  List<String> listFailedComponents(@Nullable List<String> stillFailedNames) throws IOException {
     List<String> uncertainNames =
         failedComponents == null ? listLoggedFailures(AuditRecord.Failure.POSSIBLE) : List.of();
-    if (!uncertainNames.isEmpty()) {
-      warnings.add(
-          "warning: this backup of an earlier release does not tell whether these components were still failed: %s. They run from the state in the backup, which is the initial one if theirs was lost"
-              .formatted(Text.formatNames(uncertainNames)));
+    if (stillFailedNames == null && !uncertainNames.isEmpty()) {
+      throw new CommandException(
+          ExitCode.FAILURE,
+          "this backup of an earlier release does not tell whether these components were still failed: %s. One whose state was lost would run from its initial state. Name those that no later change had replaced with --still-failed=NAME,..., or none with --still-failed=. Nothing was restored"
+              .formatted(String.join(", ", uncertainNames)));
     }
-    return warnings;
+    List<String> names =
+        new ArrayList<>(
+            failedComponents == null
+                ? listLoggedFailures(AuditRecord.Failure.CERTAIN)
+                : failedComponents);
+    for (String name : requireNonNullElse(stillFailedNames, List.<String>of())) {
+      if (uncertainNames.contains(name)) {
+        names.add(name);
+      } else if (!name.isEmpty() && !names.contains(name)) {
+        throw new CommandException(
+            ExitCode.FAILURE,
+            "--still-failed names " + name + ", of which the backup has no failure");
+      }
+    }
+    return names;
+  }
+
+  static Optional<String> describeFailures(List<String> failedNames) {
+    return failedNames.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            "warning: failed components, whose true state may be lost: %s. After a restore, every step fails until a change replaces, resets or removes the component"
+                .formatted(Text.formatNames(failedNames)));
   }
 
   private List<String> listLoggedFailures(AuditRecord.Failure failure) throws IOException {

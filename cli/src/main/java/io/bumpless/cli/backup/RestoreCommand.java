@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -40,12 +41,20 @@ public final class RestoreCommand extends OperatorCommand {
       description = "Restore even if the deadlines cannot be proven on these machines.")
   private boolean allowsUnproven;
 
+  @Option(
+      names = "--still-failed",
+      paramLabel = "NAME",
+      split = ",",
+      description = "The components that stay failed, if a backup of 3c718a5 does not tell.")
+  private @Nullable List<String> stillFailedNames;
+
   @Override
   protected int runCommand(OperatorClient client) throws IOException {
     BackupDirectory directory = new BackupDirectory(source);
     BackupManifest manifest = directory.verifyFiles();
     StateClient states = client.getStateClient();
-    manifest.describeFailures().forEach(output::printProgress);
+    BackupManifest.describeFailures(manifest.listFailedComponents(stillFailedNames))
+        .ifPresent(output::printProgress);
     String comment =
         "restored from a backup of epoch %d with manifest SHA-256 %s"
             .formatted(manifest.epoch(), directory.computeManifestSha256());
@@ -105,7 +114,9 @@ public final class RestoreCommand extends OperatorCommand {
     long importId = uploadStates(states, directory, manifest);
     states.startRestore(
         new RestoreRequest(
-            getChangeId(importId), manifest.safeguards(), manifest.listFailedComponents()));
+            getChangeId(importId),
+            manifest.safeguards(),
+            manifest.listFailedComponents(stillFailedNames)));
     client.submitChange(createRequest(manifest, importId, comment));
     return importId;
   }

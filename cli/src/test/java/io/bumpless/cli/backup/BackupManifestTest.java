@@ -1,6 +1,7 @@
 package io.bumpless.cli.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bumpless.manager.state.AuditRecord;
 import io.bumpless.manager.state.Change;
@@ -18,7 +19,6 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A manifest of 3c718a5 has no list of failed components. */
 class BackupManifestTest {
@@ -28,24 +28,26 @@ class BackupManifestTest {
 
   @Test
   void takesALossAfterTheLastChangeFromTheAuditRecord() throws IOException {
-    BackupManifest manifest = readManifest(LOSS_US - 1);
-
-    assertThat(manifest.listFailedComponents()).containsExactly("b");
-    assertThat(manifest.describeFailures()).singleElement().asString().contains("lost: 1 (b).");
+    assertThat(readManifest(LOSS_US - 1).listFailedComponents(null)).containsExactly("b");
   }
 
   @Test
-  void namesAComponentThatALaterChangeMayHaveReplaced() throws IOException {
-    assertThat(readManifest(LOSS_US + 1).describeFailures())
-        .singleElement()
-        .asString()
-        .contains("still failed: 1 (b).");
+  void refusesToRunAComponentThatALaterChangeMayHaveReplaced() throws IOException {
+    BackupManifest manifest = readManifest(LOSS_US + 1);
+
+    assertThatThrownBy(() -> manifest.listFailedComponents(null))
+        .hasMessageContaining("still failed: b.")
+        .hasMessageContaining("--still-failed");
   }
 
   @Test
-  @ExpectedToFail("Bug 268: the audit record does not tell which components a change has edited")
-  void keepsAComponentFailedThatALaterChangeHasNotEdited() throws IOException {
-    assertThat(readManifest(LOSS_US + 1).listFailedComponents()).containsExactly("b");
+  void takesTheOperatorsAnswerForSuchAComponent() throws IOException {
+    BackupManifest manifest = readManifest(LOSS_US + 1);
+
+    assertThat(manifest.listFailedComponents(List.of("b"))).containsExactly("b");
+    assertThat(manifest.listFailedComponents(List.of(""))).isEmpty();
+    assertThatThrownBy(() -> manifest.listFailedComponents(List.of("c")))
+        .hasMessageContaining("names c, of which the backup has no failure");
   }
 
   private BackupManifest readManifest(long lastChangeUs) throws IOException {
