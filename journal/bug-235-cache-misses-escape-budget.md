@@ -15,9 +15,6 @@ failed steps that `3c718a5` had delivered.
 
 **Test.** `InstanceTest.chargesRepeatedCacheMissesWhateverTheCachesHold` and `furtherKeysOfAStepDeriveNoOtherCacheWhoseKeyStays`.
 
-**Open** for upgrades from `3faf640` and `3c718a5`; later ones have [semantics versions](semantics-versions.md). If such a release delivered such a step after its last checkpoint, the replay after the upgrade undoes its writes. `BudgetChangeTest.keepsAStepThatTheEarlierReleaseDelivered`
-simulates the higher charge, and is expected to fail.
-
-A worker cannot avoid that with only what the earlier release has stored. The delivered step and one that must now fail have the same code, state and inputs, and differ only in the release that first ran
-them. Seal records do not name it, and its workers recorded no outputs. The gateways' results show that a command failed, but not which component did, and nothing about a component without a command.
-Keeping the old charge for all ticks would keep this bug. [Bug 267](bug-267-upgrade-replays-changed-built-in-types.md) refuses such an upgrade only for built-in protection, because nearly every JAR replays exactly.
+**Upgrades** from `3faf640` and `3c718a5`, which have no [semantics version](semantics-versions.md). If such a release had delivered such a step after its last checkpoint, the replay undid its writes.
+A worker cannot tell that step from one that must now fail, because seal records do not name the release that ran them. Refusing every JAR with an input after its cut was rejected, because nearly all replay exactly.
+But only a JAR whose classes name `DerivedCache` can be affected, and those releases kept their JARs in the managers' log. So `ReplayCheck` now refuses exactly those, as it does for [bug 267](bug-267-upgrade-replays-changed-built-in-types.md) (`ReplayCheckTest`).

@@ -8,8 +8,10 @@
 The first fix missed `ByteBuffer.put(int, ByteBuffer, int, int)`. A list of all allowed methods with an index and a large operand showed the same mistake in
 `MemorySegment.copy`, `getChars`, `regionMatches`, `parseInt`, `insert`, `BitSet.nextSetBit`, `Vector.elementAt` and others. Their ranges are limited to the operand, so an invalid one still throws.
 
-**Cost.** A step that an earlier release failed for this reason succeeds in a `replay`, and when the ticks since the last checkpoint are recomputed after the upgrade.
+**Cost.** A step that an earlier release failed for this reason succeeds in a `replay`.
 
 **Test.** In `JdkCallCostTest`, `repeatsAConstantTimeCallOnALargeOperand` and `chargesACallForItsRangeOfALargeOperand`.
 
-**Open.** `BudgetChangeTest.appliesNoStepThatTheEarlierReleaseFailed` is expected to fail. It simulates the two charges with a component whose work changes at a restart. [Bug 235](bug-235-cache-misses-escape-budget.md) shows why a replay cannot know the earlier outcome.
+**Upgrades** from `3faf640` and `3c718a5` applied such a step when they recomputed the ticks since the checkpoint. The results do not tell which component failed, or why. So `ReplayCheck` refuses if a gateway has logged
+any failed command after the cut of a JAR (`ReplayCheckTest`). A failure in the last second before a power loss is in no log, and one that reached no command contradicts none.
+Under running gateways, a replay with another outcome is reported, and changes no logged result (`BudgetChangeTest`).

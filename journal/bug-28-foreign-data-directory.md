@@ -24,12 +24,12 @@ Before its first network, a cluster has no applied change, and so it adopted ano
 also presents its first and last submission or audited action. The most recent log must have each that a majority presents. One that only
 a minority has may be uncommitted.
 
-**Still open.** Two managers that have logged no submission and no action adopt a foreign log, which costs them no data. Their disks equal those of a manager that lagged
-and one on an old disk, which must adopt the third's log. So no check of the managers' data can tell the cases apart: refusing would stop a cluster whose only
-complete log is that third one. The gateways and workers could serve as witnesses, but a manager's recovery would then wait for them. That was not built.
+Two managers that had logged no submission and no action still adopted a foreign log. Their disks equal those of a manager that lagged and one on an old disk, so this was first taken for undecidable.
+But refusing is safe in both cases, because such a log holds nothing: if a majority has one, and the most recent log has an applied change, nobody votes. The operator removes the foreign directory, or else empties the blank ones.
+An empty disk does not count as blank. A foreign log that has never applied a change is still adopted, because its entries may be this cluster's uncommitted ones.
 
 **Cost.** Whoever replaces the authority and keeps the data must make `owner` an empty file. A manager of an earlier release's cluster
 replays its log once more at each start.
 
 **Tests.** `TransportSecurityTest.refusesTheDataDirectoryOfAnotherClusterOrNode`, `DataDirectoryOwnerTest`, and `ReleasedClusterTest`, which
-mixes the stored data of two releases. `LineageCheckTest.refusesALogWithChangesThatNoPeerHas` shows the open part, and is expected to fail.
+mixes the stored data of two releases. `LineageCheckTest` has the blank logs.

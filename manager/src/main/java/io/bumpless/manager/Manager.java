@@ -95,8 +95,8 @@ public final class Manager implements Role, ReplicatedLog.StateMachine {
       handleArtifactMessage(sender, artifactMessage);
     } else if (message instanceof WorkerReport.StateReply reply) {
       stateRelay.handleReply(reply);
-    } else if (replayCheck != null && message instanceof LineageMessage.LastInput(long tick)) {
-      replayCheck.handleLastInput(sender, tick);
+    } else if (replayCheck != null && message instanceof LineageMessage.LastInput reply) {
+      replayCheck.handleLastInput(sender, reply);
     } else if (leader != null && message instanceof TraceReply reply) {
       leader.getContext().traces().handleReply(sender, reply);
     } else if (leader != null) {

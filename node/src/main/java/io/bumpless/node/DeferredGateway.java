@@ -1,5 +1,6 @@
 package io.bumpless.node;
 
+import io.bumpless.gateway.delivery.log.FailedCommands;
 import io.bumpless.gateway.sealing.SealLogEntry;
 import io.bumpless.protocol.AssignmentMessage;
 import io.bumpless.protocol.FormatVersions;
@@ -68,19 +69,17 @@ final class DeferredGateway implements Role {
 
   @Override
   public void handleMessage(String sender, Message message) {
-    if (message instanceof LineageMessage.QueryLastInput) {
-      environment
-          .transport()
-          .send(sender, new LineageMessage.LastInput(isStarted ? 0 : lastInputTick));
-    } else if (isStarted) {
-      gateway.handleMessage(sender, message);
-    } else if (message instanceof GatewayCommand || message instanceof AssignmentMessage) {
-      try {
+    try {
+      if (message instanceof LineageMessage.QueryLastInput(long cutTick)) {
+        environment.transport().send(sender, describeLastTicks(cutTick));
+      } else if (isStarted) {
+        gateway.handleMessage(sender, message);
+      } else if (message instanceof GatewayCommand || message instanceof AssignmentMessage) {
         startGateway();
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
+        gateway.handleMessage(sender, message);
       }
-      gateway.handleMessage(sender, message);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
@@ -97,6 +96,13 @@ final class DeferredGateway implements Role {
   @Override
   public boolean isPauseMasked() {
     return !isStarted || gateway.isPauseMasked();
+  }
+
+  private LineageMessage.LastInput describeLastTicks(long cutTick) throws IOException {
+    return isStarted || lastInputTick <= cutTick
+        ? new LineageMessage.LastInput(0, 0)
+        : new LineageMessage.LastInput(
+            lastInputTick, FailedCommands.findLastTick(environment.storage(), cutTick));
   }
 
   private void startGateway() throws IOException {

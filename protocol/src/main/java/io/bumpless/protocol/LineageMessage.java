@@ -11,11 +11,15 @@ public sealed interface LineageMessage extends Message {
   /** The leader's answer. */
   record Activation(boolean isKnown) implements LineageMessage {}
 
-  /** Asks a gateway for the last input that a release of format 2 or earlier has sealed. */
+  /** Asks a gateway what a release of format 2 or earlier has logged after {@code cutTick}. */
   @Since(4)
-  record QueryLastInput() implements LineageMessage {}
+  record QueryLastInput(long cutTick) implements LineageMessage {}
 
-  /** The gateway's answer, which is 0 once a leader has accepted the upgrade. */
+  /**
+   * The gateway's answer. Both ticks are 0 once a leader has accepted the upgrade.
+   *
+   * @param failedTick that of the last failed command, or 0
+   */
   @Since(4)
-  record LastInput(long tick) implements LineageMessage {}
+  record LastInput(long tick, long failedTick) implements LineageMessage {}
 }

@@ -1,6 +1,5 @@
 package io.bumpless.simulator;
 
-import java.time.Duration;
 import io.bumpless.client.substation.Command;
 import io.bumpless.client.substation.CycleResult;
 import io.bumpless.client.substation.InputAnswer;
@@ -11,6 +10,7 @@ import io.bumpless.model.ValueKind;
 import io.bumpless.protocol.SubstationReply.AbsentLink;
 import io.bumpless.simulator.SimulatedOperator.Activation;
 import io.bumpless.simulator.SubstationFeed.CycleId;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;

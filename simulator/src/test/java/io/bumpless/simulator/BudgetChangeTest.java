@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bumpless.client.substation.CycleResult;
+import io.bumpless.manager.maintenance.Resolution;
 import io.bumpless.model.NodeRole;
 import io.bumpless.model.Sha256;
 import java.nio.ByteBuffer;
@@ -11,12 +12,10 @@ import java.nio.ByteOrder;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** An upgrade replays the ticks since the cut, and the state must match what was delivered. */
+/** A replay of the ticks since the cut charges a step as before, or the difference is reported. */
 class BudgetChangeTest {
   private static final byte[] JAR = DefectiveArtifact.createJar(BudgetChangeType.class);
   private static final long EXCESSIVE_ITERATIONS = 100_000_000;
@@ -27,22 +26,38 @@ class BudgetChangeTest {
   @ParameterizedTest
   @ValueSource(longs = {0, EXCESSIVE_ITERATIONS})
   void keepsTheOutcomeOfAStepWhoseChargeIsUnchanged(long iterations) {
-    checkUpgrade(iterations, iterations);
+    long costlyTick = restartAfterCostlyStep(iterations, iterations);
+    fixture.waitForCutAfter(costlyTick + 5);
+    fixture.runSeconds(3);
+
+    assertThat(testbed.feed.getResults().values())
+        .filteredOn(CycleResult::hasFailed)
+        .hasSize(iterations > 0 ? 1 : 0);
+    List<CycleResult> delivered =
+        testbed.feed.getResults().values().stream()
+            .filter(result -> result.command() != null)
+            .sorted(Comparator.comparingLong(CycleResult::tick))
+            .toList();
+    assertThat(delivered.getLast().tick()).isGreaterThan(costlyTick + 5);
+    ByteBuffer payload = ByteBuffer.wrap(requireNonNull(delivered.getLast().command()).payload());
+    assertThat(payload.order(ByteOrder.LITTLE_ENDIAN).getLong())
+        .as("step count in the state")
+        .isEqualTo(delivered.size());
   }
 
-  @Test
-  @ExpectedToFail("Bug 237: a replay applies a failed step that the new release charges less")
-  void appliesNoStepThatTheEarlierReleaseFailed() {
-    checkUpgrade(EXCESSIVE_ITERATIONS, 0);
+  @ParameterizedTest
+  @ValueSource(longs = {0, EXCESSIVE_ITERATIONS})
+  void reportsAStepWhoseOutcomeHasChanged(long oldIterations) {
+    long costlyTick = restartAfterCostlyStep(oldIterations, EXCESSIVE_ITERATIONS - oldIterations);
+
+    fixture.waitForResolution(Resolution.Kind.HISTORY_LOST);
+    fixture.waitForCutAfter(costlyTick + 5);
+
+    new ResultLogCheck(testbed).checkResults(List.copyOf(testbed.feed.getResults().values()));
   }
 
-  @Test
-  @ExpectedToFail("Bug 235: a replay undoes a delivered step that the new release charges more")
-  void keepsAStepThatTheEarlierReleaseDelivered() {
-    checkUpgrade(0, EXCESSIVE_ITERATIONS);
-  }
-
-  private void checkUpgrade(long oldIterations, long newIterations) {
+  /** Returns the tick of that step. */
+  private long restartAfterCostlyStep(long oldIterations, long newIterations) {
     testbed.callLeader(service -> service.storeArtifact(Sha256.computeHex(JAR), JAR));
     long costlyTick = testbed.getCurrentTick() + 200;
     Map<String, String> params =
@@ -56,30 +71,8 @@ class BudgetChangeTest {
     fixture.crashNodes(NodeRole.MANAGER);
     fixture.runUntilJustBefore(costlyTick + 5);
     fixture.crashNodes(NodeRole.WORKER);
-    testbed.getNames(NodeRole.WORKER).forEach(this::deleteRecordedOutputs);
     fixture.startNodes(NodeRole.WORKER);
     fixture.startNodes(NodeRole.MANAGER);
-    fixture.waitForCutAfter(costlyTick + 5);
-    fixture.runSeconds(3);
-
-    assertThat(testbed.feed.getResults().values())
-        .filteredOn(CycleResult::hasFailed)
-        .hasSize(oldIterations > 0 ? 1 : 0);
-    List<CycleResult> delivered =
-        testbed.feed.getResults().values().stream()
-            .filter(result -> result.command() != null)
-            .sorted(Comparator.comparingLong(CycleResult::tick))
-            .toList();
-    assertThat(delivered.getLast().tick()).isGreaterThan(costlyTick + 5);
-    ByteBuffer payload = ByteBuffer.wrap(requireNonNull(delivered.getLast().command()).payload());
-    assertThat(payload.order(ByteOrder.LITTLE_ENDIAN).getLong())
-        .as("step count in the state")
-        .isEqualTo(delivered.size());
-  }
-
-  /** Release 3c718a5 wrote no journal of outputs. */
-  private void deleteRecordedOutputs(String worker) {
-    var storage = fixture.simulation.getNode(worker).getStorage();
-    storage.list("recorded-outputs-").forEach(storage::delete);
+    return costlyTick;
   }
 }

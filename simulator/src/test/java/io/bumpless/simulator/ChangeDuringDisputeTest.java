@@ -1,6 +1,5 @@
 package io.bumpless.simulator;
 
-import java.time.Duration;
 import static io.bumpless.simulator.Probes.createDefectiveRelay;
 import static io.bumpless.simulator.Probes.createNetwork;
 import static io.bumpless.simulator.Probes.createProbe;
@@ -11,6 +10,7 @@ import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
 import io.bumpless.model.NodeRole;
 import io.bumpless.simulator.DefectiveType.Defect;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

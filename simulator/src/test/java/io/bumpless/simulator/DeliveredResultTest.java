@@ -1,8 +1,5 @@
 package io.bumpless.simulator;
 
-import io.bumpless.protocol.api.Administration;
-import io.bumpless.protocol.api.OperatorService;
-import java.util.Collection;
 import static io.bumpless.simulator.NetworkGenerator.TIMING;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,14 +12,15 @@ import io.bumpless.manager.maintenance.Resolution;
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
 import io.bumpless.protocol.TransferMessage;
+import io.bumpless.protocol.api.Administration;
 import io.bumpless.protocol.api.ChangeRequest;
+import io.bumpless.protocol.api.OperatorService;
 import io.bumpless.protocol.api.Problem;
-import io.bumpless.runtime.simulation.MemoryStorage;
-import io.bumpless.runtime.simulation.SimulatedNode;
 import io.bumpless.simulator.DefectiveType.Defect;
 import io.bumpless.simulator.SimulatedOperator.Activation;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -33,7 +31,11 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A resolution changes no tick that a gateway has delivered. */
 class DeliveredResultTest {
-  enum Restart { PROCESSES, MACHINES, ALL_MACHINES }
+  enum Restart {
+    PROCESSES,
+    MACHINES,
+    ALL_MACHINES
+  }
 
   private final FaultFixture fixture =
       new FaultFixture(1, SimulatedCluster.createTopology(3, 5, 3, 0), ManagerSettings.DEFAULT);
@@ -68,7 +70,9 @@ class DeliveredResultTest {
             fixture.activations.getLast()));
   }
 
-  /** Replaces the disks of both replicas of the source. Returns its first tick without a command. */
+  /**
+   * Replaces the disks of both replicas of the source. Returns its first tick without a command.
+   */
   private long loseSourceState() {
     DefectiveArtifact.uploadJar(testbed);
     fixture.applyNetwork(createNetwork(1, Defect.NONE, 0));

@@ -1,25 +1,19 @@
 package io.bumpless.simulator;
 
-import io.bumpless.client.substation.CycleResult;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bumpless.client.substation.CycleResult;
 import io.bumpless.manager.maintenance.Resolution;
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
 import io.bumpless.model.NodeRole;
-import io.bumpless.protocol.Message;
 import io.bumpless.protocol.StreamMessage;
-import io.bumpless.protocol.SubstationReply;
-import io.bumpless.protocol.SubstationRequest;
 import io.bumpless.protocol.api.Problem;
-import io.bumpless.runtime.Role;
-import io.bumpless.runtime.Transport;
 import io.bumpless.runtime.simulation.SimulatedNode;
 import io.bumpless.simulator.DefectiveType.Defect;
 import io.bumpless.simulator.SimulatedOperator.Activation;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.IntFunction;

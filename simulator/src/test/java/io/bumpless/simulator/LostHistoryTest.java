@@ -40,7 +40,8 @@ class LostHistoryTest {
 
   @Test
   @ExpectedToFail(
-      value = "Bug 1: the delivered outputs of nondeterministic code exist nowhere after a restart", withExceptions = AssertionError.class)
+      value = "Bug 1: the delivered outputs of nondeterministic code exist nowhere after a restart",
+      withExceptions = AssertionError.class)
   void consumerOfANondeterministicComponentKeepsItsSumThroughARestart() {
     checkRestart(fixture::restartProcesses);
 

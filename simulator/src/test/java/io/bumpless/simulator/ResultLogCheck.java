@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bumpless.client.substation.CycleResult;
-import io.bumpless.protocol.Message;
 import io.bumpless.model.NodeRole;
+import io.bumpless.protocol.Message;
 import io.bumpless.protocol.SubstationReply;
 import io.bumpless.protocol.SubstationRequest;
 import io.bumpless.runtime.Role;
@@ -57,8 +57,7 @@ final class ResultLogCheck implements Role {
         () ->
             gateways.forEach(
                 gateway ->
-                    requireNonNull(transport)
-                        .send(gateway, Transport.TrafficClass.BULK, request)));
+                    requireNonNull(transport).send(gateway, Transport.TrafficClass.BULK, request)));
     // This interval also keeps the requests within the rate limit.
     testbed.simulation.runFor(Duration.ofMillis(50));
     assertThat(records).hasSameSizeAs(gateways);

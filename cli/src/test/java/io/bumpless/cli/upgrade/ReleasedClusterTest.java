@@ -229,7 +229,9 @@ class ReleasedClusterTest {
     extractArchive(own);
     extractArchive(foreign, root.resolve("foreign"));
     ClusterDirectory other = new ClusterDirectory(root.resolve("foreign/cluster"));
-    try (Node _ = Node.start(directory, "manager-0", directory.getDataDirectory("manager-0"))) {
+    // The manager upgrades its log only once both gateways have told their last ticks.
+    try (Node _ = Node.start(directory, "manager-0", directory.getDataDirectory("manager-0"));
+        Node _ = Node.start(directory, "gateway-1", directory.getDataDirectory("gateway-1"))) {
       for (String name : List.of("gateway-0", "worker-0")) {
         assertRefused(directory, name, other.getDataDirectory(name));
       }

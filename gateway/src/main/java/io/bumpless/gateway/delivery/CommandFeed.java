@@ -1,10 +1,10 @@
 package io.bumpless.gateway.delivery;
 
-import java.util.Optional;
 import io.bumpless.protocol.GatewayAssignment.CommandGap;
 import io.bumpless.stream.Frame;
 import io.bumpless.stream.Subscription;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -152,7 +152,13 @@ final class CommandFeed {
       return Optional.of(new HistoryMark(identify(groupId), hashedTick, hashedEpoch, historyHash));
     }
     return Optional.ofNullable(tick < nextTick ? readFrame(tick, frame) : null)
-        .map(found -> new HistoryMark(identify(groupId), tick - 1, frame.getEpoch(), frame.getPreviousHash(found.slot())));
+        .map(
+            found ->
+                new HistoryMark(
+                    identify(groupId),
+                    tick - 1,
+                    frame.getEpoch(),
+                    frame.getPreviousHash(found.slot())));
   }
 
   void restoreMark(@Nullable HistoryMark mark) {

@@ -1,7 +1,5 @@
 package io.bumpless.gateway.delivery;
 
-import org.jspecify.annotations.Nullable;
-import java.util.HashMap;
 import io.bumpless.model.Since;
 import io.bumpless.protocol.Codec;
 import io.bumpless.protocol.FormatVersions;
@@ -13,11 +11,13 @@ import io.bumpless.runtime.Scheduler;
 import io.bumpless.runtime.storage.AtomicFile;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stores the {@link CycleCounters} of the hosted groups and sends them to peers. A gateway reports

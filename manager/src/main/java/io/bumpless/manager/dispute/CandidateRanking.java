@@ -2,13 +2,9 @@ package io.bumpless.manager.dispute;
 
 import static java.util.Objects.requireNonNull;
 
-import io.bumpless.manager.maintenance.Evidence;
-import io.bumpless.manager.state.DeployedComponent;
-import io.bumpless.manager.state.Deployment;
 import io.bumpless.manager.state.Hosting;
 import io.bumpless.protocol.ReplicaHistory;
 import io.bumpless.protocol.ReplicaHistory.Step;
-import io.bumpless.protocol.WorkerAssignment.Revision;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -138,7 +134,8 @@ final class CandidateRanking {
   private List<Mark> listInputMarks(ReplicaHistory history, long tick) {
     List<Mark> marks = new ArrayList<>();
     long lastTick = tick;
-    for (ComponentEvidence.Inputs revision : getComponent(history.streamId()).revisions().reversed()) {
+    for (ComponentEvidence.Inputs revision :
+        getComponent(history.streamId()).revisions().reversed()) {
       long firstTick = revision.firstTick();
       Step step = history.findStep(lastTick);
       if (step != null
@@ -147,9 +144,7 @@ final class CandidateRanking {
         for (int index = 0; index < step.inputHashes().size(); index++) {
           marks.add(
               new Mark(
-                  revision.streamIds().get(index),
-                  step.tick(),
-                  step.inputHashes().get(index)));
+                  revision.streamIds().get(index), step.tick(), step.inputHashes().get(index)));
         }
       }
       lastTick = Math.min(lastTick, firstTick - 1);

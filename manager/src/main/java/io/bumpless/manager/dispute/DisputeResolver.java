@@ -218,7 +218,13 @@ public final class DisputeResolver {
         || isDeliveredHistoryUnknown()) {
       return;
     }
-    CandidateRanking ranking = new CandidateRanking(scope.stream().map(component -> ComponentEvidence.collect(evidence, component, halting.candidateTick())).toList());
+    CandidateRanking ranking =
+        new CandidateRanking(
+            scope.stream()
+                .map(
+                    component ->
+                        ComponentEvidence.collect(evidence, component, halting.candidateTick()))
+                .toList());
     if (halting.isReproducible()) {
       recomputeScope(
           component ->
@@ -230,7 +236,8 @@ public final class DisputeResolver {
                   List.of(),
                   ranking.rankCandidates(component.streamId())));
     } else {
-      selectCandidates(halting, component -> ranking.rankCandidates(component.streamId()), Map.of());
+      selectCandidates(
+          halting, component -> ranking.rankCandidates(component.streamId()), Map.of());
     }
   }
 

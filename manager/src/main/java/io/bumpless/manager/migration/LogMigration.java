@@ -69,7 +69,8 @@ public final class LogMigration {
     if (latestVersion >= 4) {
       return null;
     }
-    Deployment deployment = replayLog(snapshot, entries).getDesired().deployment();
+    ClusterState state = replayLog(snapshot, entries);
+    Deployment deployment = state.getDesired().deployment();
     for (DeployedComponent component : deployment.components().values()) {
       DisputeRecord disputes = component.trust().disputes();
       if (disputes.current() != null || !disputes.gaps().isEmpty()) {
@@ -82,6 +83,6 @@ public final class LogMigration {
                     component.spec().name()));
       }
     }
-    return latestVersion < 3 ? ReplayCheck.fromDeployment(deployment) : null;
+    return latestVersion < 3 ? ReplayCheck.fromState(state) : null;
   }
 }

@@ -148,7 +148,7 @@ class CandidateRankingTest {
     }
     return new ComponentEvidence(
         streamId,
-        Hosting.NONE.withTargets(hosts),
+        Hosting.NONE.addTargets(hosts, hosts.size()),
         List.of(new ComponentEvidence.Inputs(1, List.of(inputId))),
         digests,
         histories,

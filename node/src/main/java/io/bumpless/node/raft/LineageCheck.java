@@ -14,12 +14,14 @@ import java.util.stream.Stream;
  * earlier releases does not name its cluster, so one of the logs may be another cluster's.
  *
  * @param isLocalLog whether {@code mostRecent} is this manager's own log
+ * @param blankLogCount the managers that have a log, but no change or audited action in it
  */
 record LineageCheck(
     LogLineage mostRecent,
     boolean isLocalLog,
     LogMarkers localMarkers,
     Map<String, LogMarkers> peerMarkers,
+    int blankLogCount,
     int managerCount) {
   /** Replays {@code image}, which blocks. */
   static LogLineage readLineage(ReplicatedLog.StateMachine stateMachine, RaftImage image)
@@ -30,7 +32,8 @@ record LineageCheck(
   boolean hasConflict() {
     return !mostRecent.containsMarker(localMarkers.lastMarker())
         || countPeers(false) > 0
-        || lacksEntryOfMajority();
+        || lacksEntryOfMajority()
+        || hasChangeThatAMajorityLacks();
   }
 
   /** Returns true if the logs of a majority of the managers contradict the local one. */
@@ -39,6 +42,14 @@ record LineageCheck(
       return false;
     }
     return 2 * countPeers(!isLocalLog) > managerCount || (isLocalLog && lacksEntryOfMajority());
+  }
+
+  /**
+   * The blank logs may also be a lagging one and an old copy, so neither side is called foreign. An
+   * operator who empties their directories loses nothing.
+   */
+  private boolean hasChangeThatAMajorityLacks() {
+    return mostRecent.identity().lastMarker() != 0 && 2 * blankLogCount > managerCount;
   }
 
   private long countPeers(boolean isContained) {

@@ -114,10 +114,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
               }
               return content;
             },
-            content ->
-                stateMachine.runWhenLogIsWritable(
-                    () ->
-                        readLineage(content.image(), lineage -> startRecovery(content, lineage))));
+            content -> readLineage(content.image(), lineage -> startRecovery(content, lineage)));
     environment.scheduler().scheduleRepeating(POLL_INTERVAL_NS, this::runPeriodicTasks);
     environment
         .scheduler()
@@ -294,6 +291,9 @@ public final class RatisLog implements ReplicatedLog, Closeable {
   private void verifyLineage(
       RaftDirectory.Content content, LogLineage local, VoterRecovery.Result result) {
     Map<String, LogMarkers> peerMarkers = requireNonNull(recovery).getPeerMarkers();
+    boolean isLocalLogBlank =
+        content.image().getLogEnd().getIndex() >= 0 && local.identity().equals(LogMarkers.EMPTY);
+    int blankLogCount = recovery.countBlankLogs() + (isLocalLogBlank ? 1 : 0);
     recovery = null;
     source = RaftSource.ofImage(content.image().withTerm(result.term()));
     Consumer<LogLineage> verify =
@@ -304,10 +304,11 @@ public final class RatisLog implements ReplicatedLog, Closeable {
                   result.peerImage() == null,
                   local.identity(),
                   peerMarkers,
+                  blankLogCount,
                   getPeerNames().size() + 1);
           if (!cluster.authorityFingerprint().isEmpty() || !check.hasConflict()) {
             storedMarkers = mostRecent.identity();
-            finishRecovery(content, result);
+            requireNonNull(stateMachine).runWhenLogIsWritable(() -> finishRecovery(content, result));
           } else if (check.isLocalLogForeign()) {
             DataDirectoryOwner.refuseDirectory(
                 environment,
@@ -316,7 +317,8 @@ public final class RatisLog implements ReplicatedLog, Closeable {
           } else {
             LOG.error(
                 "not voting, because the managers' logs are from different clusters. Give the manager with"
-                    + " another cluster's data its own directory or an empty one. The times of their last"
+                    + " another cluster's data its own directory or an empty one. If the log with the only"
+                    + " changes is this cluster's, empty the others' directories. The times of their last"
                     + " entries, in unix_us, are {} here, and {}",
                 local.identity(),
                 peerMarkers);

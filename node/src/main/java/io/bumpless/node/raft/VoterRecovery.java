@@ -135,6 +135,16 @@ final class VoterRecovery {
     return markers;
   }
 
+  /** Returns how many of those peers have a log without markers. An empty disk has no log. */
+  int countBlankLogs() {
+    return (int)
+        positions.values().stream()
+            .filter(
+                position ->
+                    position.lastIndex() >= 0 && position.markers().equals(LogMarkers.EMPTY))
+            .count();
+  }
+
   void handlePosition(String peer, Position position) {
     if (position.requestId() != requestId || imageSource != null || !peers.contains(peer)) {
       return;

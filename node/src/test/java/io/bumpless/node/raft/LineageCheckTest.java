@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LineageCheckTest {
   private static final LogLineage MOST_RECENT =
@@ -38,11 +37,16 @@ class LineageCheckTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 28: logs without any change or audited action contradict no other")
-  void refusesALogWithChangesThatNoPeerHas() {
-    assertThat(
-            createCheck(true, createMarkers(20), createMarkers(0), createMarkers(0)).hasConflict())
-        .isTrue();
+  void refusesALogWithChangesThatAMajorityOfLogsLacks() {
+    LineageCheck check = createCheckWithBlankLogs(2);
+
+    assertThat(check.hasConflict()).isTrue();
+    assertThat(check.isLocalLogForeign()).isFalse();
+  }
+
+  @Test
+  void acceptsTheOnlyLogWithChangesBesideAnEmptyDisk() {
+    assertThat(createCheckWithBlankLogs(1).hasConflict()).isFalse();
   }
 
   @Test
@@ -67,7 +71,17 @@ class LineageCheckTest {
 
   private static LineageCheck createCheck(
       boolean isLocalLog, LogMarkers local, LogMarkers first, LogMarkers second) {
-    return new LineageCheck(MOST_RECENT, isLocalLog, local, Map.of("a", first, "b", second), 3);
+    return new LineageCheck(MOST_RECENT, isLocalLog, local, Map.of("a", first, "b", second), 0, 3);
+  }
+
+  private static LineageCheck createCheckWithBlankLogs(int blankLogCount) {
+    return new LineageCheck(
+        MOST_RECENT,
+        true,
+        MOST_RECENT.identity(),
+        Map.of("a", LogMarkers.EMPTY, "b", LogMarkers.EMPTY),
+        blankLogCount,
+        3);
   }
 
   private static LogMarkers createMarkers(long lastMarker, Long... earlyMarkers) {

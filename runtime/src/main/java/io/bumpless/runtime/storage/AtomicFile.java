@@ -37,7 +37,9 @@ public final class AtomicFile {
   public <T> Optional<T> readRecord(Class<T> type) throws IOException {
     // The content follows the version.
     return read(1, formatVersion)
-        .map(payload -> Codec.of(type, payload.getInt(payload.position() - Integer.BYTES)).decode(payload));
+        .map(
+            payload ->
+                Codec.of(type, payload.getInt(payload.position() - Integer.BYTES)).decode(payload));
   }
 
   private Optional<ByteBuffer> read(int firstVersion, int lastVersion) throws IOException {

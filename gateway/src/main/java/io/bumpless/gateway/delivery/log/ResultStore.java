@@ -16,7 +16,7 @@ import java.util.function.BiConsumer;
 
 /** The files of the result log. Its calls block, and one thread at a time makes them. */
 final class ResultStore {
-  private static final String FILE_PREFIX = "results-";
+  static final String FILE_PREFIX = "results-";
   private static final long MAX_SEGMENT_BYTES = 16L << 20;
 
   /** Keeps one deletion from taking much of a small log. */

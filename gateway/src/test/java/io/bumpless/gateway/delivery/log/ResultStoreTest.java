@@ -4,12 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bumpless.gateway.delivery.log.ResultStore.Origin;
+import io.bumpless.model.Value;
+import io.bumpless.model.ValueKind;
+import io.bumpless.protocol.GatewayAssignment.DelayedLink;
 import io.bumpless.protocol.ResultBlock;
+import io.bumpless.protocol.substation.BatchBuffer;
+import io.bumpless.protocol.substation.CycleRecord;
+import io.bumpless.protocol.substation.InputHasher;
 import io.bumpless.runtime.Storage;
 import io.bumpless.runtime.simulation.MemoryStorage;
 import io.bumpless.runtime.storage.ChecksummedFrame;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -20,7 +27,25 @@ class ResultStoreTest {
   private static final int TICK_BYTES = 100;
   private static final long LIMIT_BYTES = 64_000;
 
+  private static final DelayedLink LINK = new DelayedLink("producer", 1, 1, List.of("consumers"));
+
   private final MemoryStorage storage = new MemoryStorage();
+
+  @Test
+  void findsTheLastFailedCommandWithoutCompletingTheFile() throws IOException {
+    ResultStore store = openStore();
+    store.appendBlocks(
+        Origin.LOCAL,
+        List.of(
+            createBlock(10, 20, ValueKind.FAILED),
+            createBlock(20, 23, ValueKind.ABSENT, ValueKind.FAILED, ValueKind.ABSENT),
+            createBlock(23, 30, ValueKind.ABSENT)));
+
+    assertThat(FailedCommands.findLastTick(storage, 5)).isEqualTo(21);
+    assertThat(FailedCommands.findLastTick(storage, 21)).isZero();
+    assertThat(storage.open(storage.list("").getFirst(), Storage.AccessPattern.RANDOM).getSize())
+        .isEqualTo(store.getSizeBytes());
+  }
 
   @Test
   void readsBlocksOfBothOriginsInTickOrderAfterRestart() throws IOException {
@@ -95,6 +120,26 @@ class ResultStoreTest {
     storage
         .open(storage.list("").getFirst(), Storage.AccessPattern.RANDOM)
         .write(position, ByteBuffer.wrap(new byte[] {-1}));
+  }
+
+  /**
+   * Returns a block with one delayed link, and one substation whose commands have {@code kinds}.
+   */
+  private static ResultBlock createBlock(long firstTick, long endTick, ValueKind... kinds) {
+    List<byte[]> ticks = new ArrayList<>();
+    for (ValueKind kind : kinds) {
+      Value command = new Value();
+      command.setMarker(kind);
+      CycleRecord record = new CycleRecord();
+      record.setAnswer(CycleRecord.NO_INPUT, InputHasher.NO_HASH);
+      record.setCommand(1, 0, command);
+      BatchBuffer results = new BatchBuffer();
+      results.reserveBytes(1).put((byte) 1);
+      record.writeTo(results);
+      ticks.add(results.takeBytes());
+    }
+    return new ResultBlock(
+        GROUP_ID, firstTick, endTick, 1, 100_000, List.of("a"), List.of(LINK), ticks);
   }
 
   private static ResultPage readAll(ResultStore store) throws IOException {
