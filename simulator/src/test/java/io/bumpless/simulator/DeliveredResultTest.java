@@ -204,7 +204,7 @@ class DeliveredResultTest {
     Collection<CycleResult> results = testbed.feed.getResults().values();
     assertThat(results).noneMatch(result -> result.tick() >= recoveredTick && result.hasFailed());
     // The gateways write their results once a second.
-    long loggedTick = restart == Restart.ALL_MACHINES ? lossTick - 2 * TIMING.rateHz() : lossTick;
+    long loggedTick = restart == Restart.ALL_MACHINES ? lossTick - 2L * TIMING.rateHz() : lossTick;
     new ResultLogCheck(testbed)
         .checkResults(results.stream().filter(result -> result.tick() < loggedTick).toList());
   }

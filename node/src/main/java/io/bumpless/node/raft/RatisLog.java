@@ -308,7 +308,8 @@ public final class RatisLog implements ReplicatedLog, Closeable {
                   getPeerNames().size() + 1);
           if (!cluster.authorityFingerprint().isEmpty() || !check.hasConflict()) {
             storedMarkers = mostRecent.identity();
-            requireNonNull(stateMachine).runWhenLogIsWritable(() -> finishRecovery(content, result));
+            requireNonNull(stateMachine)
+                .runWhenLogIsWritable(() -> finishRecovery(content, result));
           } else if (check.isLocalLogForeign()) {
             DataDirectoryOwner.refuseDirectory(
                 environment,
