@@ -41,5 +41,7 @@ Not built: each member could decide with a partner of its own, since two members
 - A member that copies a peer's first-round vote must drop the vote, or there is a second fast quorum.
 - An old disk can bring back a first-round vote of an abandoned history. Recovery then cannot tell it from the decided one. So a restarted member casts no such vote for one window, and `members.h` checks that this bound covers its lost votes.
 - That planted bug went unnoticed at first, even in 24 million states: the wrong decision needs a third round, and the restart models have two. They now assert that a recovered estimate has the decided record.
+- **That assertion also refuted the first fix**, which was committed for about half an hour because only the planted bugs' results were read. A member that had lost its disk copied its partner's first-round vote without the vote, and could then
+  merge that decided record with the third member's. It now takes the record to the second round. 464 seeds of `SealingFaultTest` had not found this; `TickAgreementTest`, which takes the models' steps with the real code, does.
 
 **Test.** `ConflictingInputsTest` gives the other input to each member, and stops, restarts or wipes each. The sealer no longer sees sessions, so the two senders of `SealingFaultTest` are this case too.

@@ -4,7 +4,7 @@
  *
  * Each of these macros plants a bug in restarts.h that the check must find:
  * BUG_VOTE_WITHOUT_RECOVERY, BUG_RECOVER_FROM_ONE_PEER, BUG_NO_FENCING, BUG_OWN_DISK_IGNORED,
- * BUG_LEARN_WITHOUT_AN_OWN_VOTE.
+ * BUG_LEARN_WITHOUT_AN_OWN_VOTE, BUG_RECOVER_A_VOTE_AS_A_FIRST_REPORT.
  */
 #ifndef ROUNDS
 #define ROUNDS 2

@@ -86,6 +86,12 @@ inline get_answer(offset) {
   skip
 }
 
+/* A peer's vote of the first round may be decided, which a copy without the vote would not show. */
+#ifdef BUG_RECOVER_A_VOTE_AS_A_FIRST_REPORT
+#define MAY_REPEAT(estimate) true
+#else
+#define MAY_REPEAT(estimate) ((estimate) == OWN || (estimate) == COPY_OF(estimate))
+#endif
 /* Of different estimates that are all votes, or none, the merge may be any value. */
 #define IS_AMBIGUOUS(estimate) ((estimate) != highest && (estimate) / 4 == highest / 4)
 
@@ -106,7 +112,7 @@ inline finish_recovery(merged_value) {
   top_count = 1;
 #endif
   if
-  :: highest == 0 || top_count == 1 -> OWN = (highest == OWN -> OWN : COPY_OF(highest))
+  :: highest == 0 || (top_count == 1 && MAY_REPEAT(highest)) -> OWN = (highest == OWN -> OWN : COPY_OF(highest))
   :: else -> OWN = ESTIMATE(ROUND(highest) + 1, false, (IS_AMBIGUOUS(OWN) || IS_AMBIGUOUS(first) || IS_AMBIGUOUS(second) -> merged_value : VALUE(highest)))
   fi;
   /* Another record would be decided only in a round beyond the bound. */

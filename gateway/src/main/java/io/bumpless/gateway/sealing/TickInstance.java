@@ -163,7 +163,8 @@ final class TickInstance {
    * its peers' answers, or null if there are none.
    *
    * <p>Its lost incarnation may have sent anything in a round that another estimate has reached. So
-   * it repeats the highest estimate only if that is alone in its round.
+   * it repeats the highest estimate only if that is alone in its round. It cannot repeat a peer's
+   * vote of the first round, which may be decided, and so takes that record to the second.
    */
   @Nullable Estimate deriveRecoveredEstimate(List<Estimate> answers) {
     List<Estimate> known = new ArrayList<>(answers);
@@ -176,8 +177,9 @@ final class TickInstance {
       return null;
     }
     known.removeIf(estimate -> estimate.round() < highest.round());
-    if (known.size() == 1) {
-      return highest.equals(own) ? own : copyEstimate(highest);
+    boolean isFirstRoundVote = highest.round() == Estimate.FIRST_ROUND && highest.isVote();
+    if (known.size() == 1 && (highest.equals(own) || !isFirstRoundVote)) {
+      return highest;
     }
     return new Estimate(highest.round() + 1, false, mergeVotes(known));
   }

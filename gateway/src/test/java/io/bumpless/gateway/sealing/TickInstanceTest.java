@@ -54,8 +54,13 @@ class TickInstanceTest {
   void copiesNoVoteOfTheFirstRound() {
     addEstimates(null, createVote(1, 1), createVote(1, 1));
     assertThat(describeNext(false)).isEqualTo("1 report [1]");
+  }
+
+  /** In the first round, its record could be merged with the third member's. */
+  @Test
+  void restartedMemberTakesAPeersFirstRoundVoteToTheSecondRound() {
     assertThat(describeEstimate(instance.deriveRecoveredEstimate(List.of(createVote(1, 1)))))
-        .isEqualTo("1 report [1]");
+        .isEqualTo("2 report [1]");
   }
 
   @Test
