@@ -91,6 +91,10 @@ final class CycleTracker {
     return outstandingCount;
   }
 
+  long getNewestDeadlineUs() {
+    return newestDeadlineUs;
+  }
+
   /** Returns the time from the start of a tick for which copies of its results are taken. */
   long getComparisonEndUs() {
     return newestDeadlineUs + options.comparisonWindowUs();

@@ -32,6 +32,10 @@ final class GatewaySession {
   private final IntArrayList lateHandles = new IntArrayList();
   private final List<SubstationRequest.Alarm> alarms = new ArrayList<>();
 
+  /** Whether the connection's queue has been short since a large input of {@link #checkedTick}. */
+  private boolean hadShortQueue;
+
+  private long checkedTick;
   private long generation = 1;
   private boolean isAttachDue = true;
   private long nextAttachNs;
@@ -85,7 +89,20 @@ final class GatewaySession {
     return environment.transport().isWritable(gateway, Transport.TrafficClass.CYCLE);
   }
 
+  /**
+   * Drops a large input if those of earlier ticks still fill the connection's queue. It would be
+   * late, and delay the small inputs behind it.
+   */
   void addInput(int handle, long tick, byte[] payload) {
+    if (payload.length >= InputQueue.LARGE_INPUT_BYTES) {
+      if (tick != checkedTick || !hadShortQueue) {
+        checkedTick = tick;
+        hadShortQueue = isConnected();
+      }
+      if (!hadShortQueue) {
+        return;
+      }
+    }
     InputEntry.writeEntry(inputs, handle, tick, payload);
     if (inputs.getSizeBytes() >= MAX_BATCH_BYTES) {
       flush();

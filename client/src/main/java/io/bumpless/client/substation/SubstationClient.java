@@ -1,7 +1,6 @@
 package io.bumpless.client.substation;
 
 import io.bumpless.protocol.SubstationReply;
-import io.bumpless.runtime.Clock;
 import io.bumpless.runtime.cluster.Cluster;
 import io.bumpless.runtime.host.RoleHost;
 import io.bumpless.runtime.security.Credential;
@@ -10,20 +9,16 @@ import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A substation client on a real cluster. Any thread may call it, and no call blocks but close. */
 public final class SubstationClient implements AutoCloseable {
   private static final long LOCATION_POLL_INTERVAL_NS = 10_000_000;
-  private static final int MAX_QUEUED_INPUT_COUNT = 1_000_000;
 
   private final RoleHost host;
   private final SubstationRole role;
   private final SubstationOptions options;
-  private final AtomicInteger queuedInputCount = new AtomicInteger();
 
   private SubstationClient(RoleHost host, SubstationRole role, SubstationOptions options) {
     this.host = host;
@@ -83,20 +78,9 @@ public final class SubstationClient implements AutoCloseable {
    */
   public void sendInputs(List<SensorInput> inputs) {
     List<SensorInput> batch = List.copyOf(inputs);
-    if (queuedInputCount.addAndGet(batch.size()) > MAX_QUEUED_INPUT_COUNT) {
-      queuedInputCount.addAndGet(-batch.size());
-      throw new IllegalStateException(
-          "more than %d inputs would wait for the client's event loop; a listener blocks it, or the client is overloaded"
-              .formatted(MAX_QUEUED_INPUT_COUNT));
-    }
-    Clock clock = host.getEnvironment().clock();
-    long enqueuedNs = clock.getMonotonicNs();
-    executeOnLoop(
-        () -> {
-          queuedInputCount.addAndGet(-batch.size());
-          long queuedUs = TimeUnit.NANOSECONDS.toMicros(clock.getMonotonicNs() - enqueuedNs);
-          batch.forEach(input -> role.sendInput(input, queuedUs));
-        });
+    role.inputQueue.reserveRoom(batch.size());
+    long enqueuedNs = host.getEnvironment().clock().getMonotonicNs();
+    executeOnLoop(() -> role.inputQueue.addInputs(batch, enqueuedNs));
   }
 
   /** See {@link SubstationRole#setAlarm}. */

@@ -26,6 +26,8 @@ public final class SubstationRole implements Role {
   private static final long QUERY_INTERVAL_NS = 250_000_000;
   private static final long REPORT_INTERVAL_NS = 100_000_000;
 
+  final InputQueue inputQueue;
+
   private final Environment environment;
   private final SubstationOptions options;
   private final SubstationListener listener;
@@ -47,6 +49,8 @@ public final class SubstationRole implements Role {
     this.routes = new RouteTable(environment, options, listener, sessionId);
     this.resolver = new CycleResolver(sessionId, environment.random());
     this.tracker = new CycleTracker(environment, options, listener, resolver);
+    this.inputQueue =
+        new InputQueue(environment.clock(), tracker::getNewestDeadlineUs, this::sendInput);
   }
 
   @Override
@@ -108,7 +112,7 @@ public final class SubstationRole implements Role {
 
   /** Returns the count of sent cycles whose final result has not been reported. */
   public int getOutstandingCount() {
-    return tracker.getOutstandingCount();
+    return tracker.getOutstandingCount() + inputQueue.getSize();
   }
 
   /**
@@ -141,9 +145,10 @@ public final class SubstationRole implements Role {
 
   @Override
   public boolean finishTurn() {
+    boolean hasInputs = inputQueue.finishTurn();
     isReporting = isReporting && tracker.reportResults();
     routes.flush();
-    return isReporting;
+    return isReporting || hasInputs;
   }
 
   private void handleResults(SubstationReply.Results results) {
