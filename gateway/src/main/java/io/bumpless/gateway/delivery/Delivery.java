@@ -59,6 +59,7 @@ public final class Delivery {
             new ResultRepairs(environment, log, sealer.getInputHistory()),
             new CycleCountStore(environment),
             new WindowBudget(),
+            new LoadShedder(),
             new ArrayDeque<>());
     this.server = new SubstationServer(environment.transport(), sessions, log, new GroupAccess());
   }
@@ -193,6 +194,7 @@ public final class Delivery {
   }
 
   private void checkTimeouts() {
+    context.shedder().checkLoad(Math.max(1, server.getRateHz()));
     groups.forEach(GroupDelivery::checkTimeouts);
     if (isSyncDue) {
       startSync();
@@ -210,6 +212,7 @@ public final class Delivery {
   private final class GroupAccess implements HostedGroups {
     @Override
     public void submitInput(int groupId, String substation, long tick, Value payload) {
+      context.shedder().recordInput(groupId, substation, payload.length());
       context.sealer().submitInput(groupId, substation, tick, payload);
     }
 
@@ -237,6 +240,7 @@ public final class Delivery {
       if (group != null && group.hasServed(substation)) {
         group.counters.countLateCycle(wasBuffered);
         group.activity.recordReportedMiss(substation);
+        context.shedder().recordReportedMiss(groupId, substation);
       }
     }
 

@@ -22,4 +22,5 @@ record DeliveryContext(
     ResultRepairs repairs,
     CycleCountStore counts,
     WindowBudget windowBudget,
+    LoadShedder shedder,
     Queue<GroupDelivery> readyGroups) {}

@@ -8,9 +8,11 @@ import io.bumpless.protocol.GatewayReport;
 import io.bumpless.protocol.StreamReport;
 import io.bumpless.protocol.substation.CycleRecord;
 import io.bumpless.protocol.substation.InputHasher;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,9 @@ final class GroupDelivery {
   /** The newest ticks are answered one by one, because clients may still wait for them. */
   private static final int MIN_RANGE_AGE_TICKS = 64;
 
+  private static final String OVERLOAD_ALARM =
+      "large inputs overload a gateway, which votes to refuse them; send smaller ones, or add gateways";
+
   final CycleCounters counters;
   final RecentActivity activity = new RecentActivity();
   final PendingWindow window;
@@ -38,9 +43,11 @@ final class GroupDelivery {
   private final Value input = new Value();
   private final CRC32 crc = new CRC32();
   private final InputHasher hasher = new InputHasher();
-  private final Set<String> substationNames = new HashSet<>();
 
-  /** {@link #substationNames} has those of all revisions up to this epoch. */
+  /** The newest input stream of each substation that a plan has named. */
+  private final Map<String, Integer> inputStreamIdsByName = new HashMap<>();
+
+  /** {@link #inputStreamIdsByName} has the substations of all revisions up to this epoch. */
   private long namedEpoch = -1;
 
   private long cutTick;
@@ -76,7 +83,11 @@ final class GroupDelivery {
     skipLoggedTicks();
     for (GroupRevision revision : plan.revisions()) {
       if (revision.epoch().number() > namedEpoch) {
-        revision.substations().forEach(substation -> substationNames.add(substation.name()));
+        revision
+            .substations()
+            .forEach(
+                substation ->
+                    inputStreamIdsByName.put(substation.name(), substation.inputStreamId()));
       }
     }
     namedEpoch = window.feeds.getAdmittedEpoch();
@@ -86,7 +97,7 @@ final class GroupDelivery {
    * Returns true if a plan of this group has named {@code substation} since the gateway started.
    */
   boolean hasServed(String substation) {
-    return substationNames.contains(substation);
+    return inputStreamIdsByName.containsKey(substation);
   }
 
   /** Returns the tick up to which the results after the cut are durable at this gateway. */
@@ -135,7 +146,7 @@ final class GroupDelivery {
 
   void checkTimeouts() {
     window.acknowledgeInputs();
-    context.sealer().setStalledSubstations(groupId, window.listStalledInputStreamIds());
+    context.sealer().setStalledSubstations(groupId, listRefusedStreamIds());
     context.sealer().setPunctualSubstations(groupId, window.listPunctualInputStreamIds());
     if (!hasLoggedSinceCheck) {
       skipLoggedTicks();
@@ -170,6 +181,18 @@ final class GroupDelivery {
     window.skipTo(context.log().findMissingTick(groupId, tick));
     context.repairs().setHistoryEndTick(groupId, window.getFirstPendingTick());
     requestTurn();
+  }
+
+  /** Returns the inputs that this gateway votes to refuse, and raises an alarm for shed ones. */
+  private List<Integer> listRefusedStreamIds() {
+    Set<Integer> streamIds = new TreeSet<>(window.listStalledInputStreamIds());
+    for (String substation : context.shedder().getRefusedSubstations(groupId)) {
+      if (hasServed(substation)) {
+        streamIds.add(inputStreamIdsByName.get(substation));
+        activity.alarms.recordAlarm(substation, context.environment().nodeName(), OVERLOAD_ALARM);
+      }
+    }
+    return List.copyOf(streamIds);
   }
 
   /** No command is delivered for the ticks after a full window. */

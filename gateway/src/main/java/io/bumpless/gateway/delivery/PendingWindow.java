@@ -381,6 +381,10 @@ final class PendingWindow implements CommandFeeds.Receiver {
       }
       lastOnTimeTick = pending.tick;
     }
+    if (pending.hasInput(index)) {
+      int inputBytes = CycleRecord.getInputBytes(pending.inputDigests[index]);
+      context.shedder().recordCommand(inputBytes, latencyUs, timing.deadlineUs());
+    }
     if (pending.hasInput(index) && isLate) {
       activity.recordLateCommand(pending.revision.substations().get(index).name());
     } else if (pending.hasInput(index) && isExecutable) {

@@ -40,7 +40,10 @@ public interface Sealer {
   /** Reports how many of a group's ticks have accepted inputs, and a command for none of them. */
   void setBacklog(int groupId, long tickCount);
 
-  /** Reports the substations of a group whose commands are too far behind to accept more inputs. */
+  /**
+   * Reports the substations of a group whose inputs should be refused, because their commands are
+   * too far behind or they overload this gateway.
+   */
   void setStalledSubstations(int groupId, List<Integer> inputStreamIds);
 
   /** Reports the substations of a group with a backlog that lack no overdue command. */

@@ -55,6 +55,11 @@ public final class SubstationServer {
     }
   }
 
+  /** Returns the cluster's tick rate, or 0 before this gateway has hosted a group. */
+  public int getRateHz() {
+    return rateHz;
+  }
+
   /** Renews the rate limits and closes idle sessions. Call it once a second. */
   public void startNextSecond() {
     secondCount++;
