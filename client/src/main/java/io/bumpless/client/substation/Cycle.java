@@ -113,6 +113,7 @@ final class Cycle {
       }
     } else if (commandKind == null && !record.isPending()) {
       commandKind = record.command().kind();
+      substation.newestCommandTick = Math.max(substation.newestCommandTick, tick);
       if (commandKind == ValueKind.PRESENT) {
         command = copyCommand(record, elapsedUs);
         if (status == CycleStatus.LATE) {

@@ -10,18 +10,29 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 
-/** Reads the results of overdue cycles from the gateways' result logs. */
+/**
+ * Reads the results of overdue cycles from the gateways' result logs. It asks only for those that
+ * may be lost: the bulk connections of thousands of clients would keep a late gateway late.
+ */
 final class CycleResolver {
   private static final int MAX_TICKS_PER_REQUEST = 128;
 
   /** While requests resolve nothing, only one in this many asks for more than one tick. */
   private static final int FULL_REQUEST_INTERVAL = 8;
 
+  /** Without a later command, a result counts as lost after this many rounds without any. */
+  private static final int MAX_SILENT_ROUND_COUNT = 4;
+
   /** One group's unresolved cycles. */
   private static final class GroupQueue {
     final Deque<Cycle> cycles = new ArrayDeque<>();
     final List<Cycle> requestedCycles = new ArrayList<>();
     int failedRequestCount;
+
+    /** The newest command of the first cycle's substation, and the rounds since that arrived. */
+    long newestCommandTick;
+
+    int silentRoundCount;
 
     /** Stays the same while that gateway resolves cycles. */
     int gatewayIndex;
@@ -50,12 +61,22 @@ final class CycleResolver {
       while (!queue.isEmpty() && !queue.getFirst().isUnresolved()) {
         queue.removeFirst();
       }
-      if (!queue.isEmpty()) {
-        requestNextRange(group);
-      } else {
+      if (queue.isEmpty()) {
         group.requestedCycles.clear();
+        group.silentRoundCount = 0;
+      } else if (!group.requestedCycles.isEmpty() || mayBeLost(group)) {
+        requestNextRange(group);
       }
     }
+  }
+
+  /** Counts a round. A gateway sends a substation's commands in the order of their ticks. */
+  private static boolean mayBeLost(GroupQueue group) {
+    Cycle first = group.cycles.getFirst();
+    long newestTick = first.substation.newestCommandTick;
+    group.silentRoundCount = newestTick == group.newestCommandTick ? group.silentRoundCount + 1 : 0;
+    group.newestCommandTick = newestTick;
+    return newestTick > first.tick || group.silentRoundCount >= MAX_SILENT_ROUND_COUNT;
   }
 
   private void requestNextRange(GroupQueue group) {

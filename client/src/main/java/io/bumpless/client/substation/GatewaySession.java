@@ -24,8 +24,9 @@ final class GatewaySession {
   /** Without inputs, an attach is repeated once a second. A gateway confirms one much sooner. */
   private static final int MAX_UNCONFIRMED_ATTACH_COUNT = 5;
 
+  final String gateway;
+
   private final Environment environment;
-  private final String gateway;
   private final long sessionId;
   private final Map<Integer, SubstationRequest.Binding> bindingsByHandle = new TreeMap<>();
   private final BatchBuffer inputs = new BatchBuffer();
@@ -50,6 +51,10 @@ final class GatewaySession {
     this.environment = environment;
     this.gateway = gateway;
     this.sessionId = sessionId;
+  }
+
+  boolean hasBindings() {
+    return !bindingsByHandle.isEmpty();
   }
 
   void addBinding(SubstationRequest.Binding binding) {

@@ -23,6 +23,7 @@ final class RouteTable {
   private final SubstationOptions options;
   private final SubstationListener listener;
   private final long sessionId;
+  private final SeedGateways seeds;
   private final Map<String, Substation> substations = new LinkedHashMap<>();
   private final Map<String, GatewaySession> sessions = new LinkedHashMap<>();
   private final Map<Integer, Group> groupsById = new TreeMap<>();
@@ -46,7 +47,8 @@ final class RouteTable {
     this.options = options;
     this.listener = listener;
     this.sessionId = sessionId;
-    options.gateways().forEach(this::getSession);
+    seeds = new SeedGateways(options.gateways(), sessionId);
+    seeds.getSelected().forEach(this::getSession);
   }
 
   /** Returns the substation {@code name}, which is added and located if it is new. */
@@ -82,6 +84,7 @@ final class RouteTable {
 
   /** Asks {@code session} for the locations that are older than its directory version. */
   void refreshLocations(GatewaySession session, SubstationReply.SessionStatus status) {
+    seeds.recordAnswer();
     trackSessionLoss(session, status.generation());
     List<String> names = new ArrayList<>();
     for (Substation substation : substations.values()) {
@@ -99,6 +102,7 @@ final class RouteTable {
    * former route stays bound for {@code unbindDelayUs}, for the commands that are in flight.
    */
   boolean applyLocations(SubstationReply.Locations locations, long unbindDelayUs) {
+    seeds.recordAnswer();
     int routeCount = routes.size();
     for (GroupLocation location : locations.groups()) {
       for (String name : location.substations()) {
@@ -126,17 +130,32 @@ final class RouteTable {
   void sendHeartbeats() {
     substations.values().forEach(Substation::startNextSecond);
     substations.values().forEach(Substation::repeatAlarm);
-    sessions.values().forEach(GatewaySession::sendHeartbeat);
+    seeds.updateSelection(
+        substations.isEmpty()
+            || substations.values().stream().anyMatch(substation -> substation.route == null));
+    seeds.getSelected().forEach(this::getSession);
+    for (GatewaySession session : sessions.values()) {
+      if (isInUse(session)) {
+        session.sendHeartbeat();
+      } else {
+        // The gateway will close it, which is no sign of a restart.
+        confirmedSessions.remove(session);
+      }
+    }
   }
 
   void flush() {
     for (GatewaySession session : sessions.values()) {
       session.flush();
-      if (!addedNames.isEmpty()) {
+      if (!addedNames.isEmpty() && isInUse(session)) {
         session.locateSubstations(addedNames);
       }
     }
     addedNames.clear();
+  }
+
+  private boolean isInUse(GatewaySession session) {
+    return session.hasBindings() || seeds.getSelected().contains(session.gateway);
   }
 
   /**
@@ -160,7 +179,11 @@ final class RouteTable {
 
   /** Gateways that are unreachable do not count, because they may have left the cluster. */
   private boolean haveMostGatewaysLostSessions() {
-    long connectedCount = sessions.values().stream().filter(GatewaySession::isConnected).count();
+    long connectedCount =
+        sessions.values().stream()
+            .filter(this::isInUse)
+            .filter(GatewaySession::isConnected)
+            .count();
     return lostSessions.size() >= Math.min(2, sessions.size())
         && 2L * lostSessions.size() > connectedCount;
   }

@@ -44,6 +44,9 @@ final class Substation {
   /** The version of the locations that {@link #route} comes from. */
   long locationVersion;
 
+  /** The newest tick whose command has arrived. */
+  long newestCommandTick;
+
   /** What operators are shown about it; empty if nothing. */
   String alarm = "";
 

@@ -3,6 +3,7 @@ package io.bumpless.client.substation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bumpless.model.Timing;
+import io.bumpless.model.Value;
 import io.bumpless.protocol.GatewayAssignment.GroupLocation;
 import io.bumpless.protocol.Message;
 import io.bumpless.protocol.SubstationReply;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import java.util.zip.CRC32;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -33,6 +35,7 @@ class SubstationRoleTest implements SubstationListener {
   private final Map<Long, Integer> resultCountsByTimeNs = new TreeMap<>();
   private final List<SealedInput> seals = new ArrayList<>();
   private SubstationRole client;
+  private long sessionId;
 
   @BeforeEach
   void startNodes() {
@@ -87,6 +90,27 @@ class SubstationRoleTest implements SubstationListener {
   }
 
   @Test
+  void readsTheResultLogOnlyOnceALateGatewayHasSkippedACommand() {
+    sendQueuedInput(0);
+    receiveCommand(TICK);
+    simulation.runFor(Duration.ofSeconds(1));
+    requests.clear();
+    long firstTick = TIMING.getTickAt(simulation.getUnixUs()) - 20;
+    for (long tick = firstTick; tick < firstTick + 20; tick++) {
+      SensorInput input = new SensorInput("a", tick, new byte[1]);
+      simulation.getNode("client").execute(() -> client.sendInput(input));
+    }
+
+    LongStream.range(firstTick, firstTick + 10).forEach(this::receiveCommand);
+    assertThat(listRequests(SubstationRequest.ReadCycles.class)).isEmpty();
+
+    receiveCommand(firstTick + 11);
+    assertThat(listRequests(SubstationRequest.ReadCycles.class))
+        .extracting(SubstationRequest.ReadCycles::firstTick)
+        .containsOnly(firstTick + 10);
+  }
+
+  @Test
   void repeatsAnAlarmEverySecondUntilItIsCleared() {
     sendQueuedInput(0);
     executeOnClient(() -> client.setAlarm("a", "stuck"));
@@ -127,11 +151,24 @@ class SubstationRoleTest implements SubstationListener {
   private void receiveAnswer(long tick, long inputDigest) {
     CycleRecord record = new CycleRecord();
     record.setAnswer(inputDigest, InputHasher.NO_HASH);
+    receiveRecord(tick, record);
+    simulation.runFor(Duration.ofSeconds(2));
+  }
+
+  private void receiveCommand(long tick) {
+    CycleRecord record = new CycleRecord();
+    record.setAnswer(
+        CycleRecord.computeInputDigest(new CRC32(), new byte[1], 0, 1), InputHasher.NO_HASH);
+    record.setCommand(1, 0, new Value());
+    receiveRecord(tick, record);
+    simulation.runFor(Duration.ofMillis(300));
+  }
+
+  private void receiveRecord(long tick, CycleRecord record) {
     BatchBuffer batch = new BatchBuffer();
     ResultEntry.writeEntry(batch, 0, tick, TIMING.deadlineUs(), record);
-    long sessionId = listRequests(SubstationRequest.Attach.class).getFirst().sessionId();
     var results = new SubstationReply.Results(sessionId, batch.takeBytes());
-    executeOnClient(() -> client.handleMessage("gateway", results));
+    simulation.getNode("client").execute(() -> client.handleMessage("gateway", results));
   }
 
   private <T> List<T> listRequests(Class<T> type) {
@@ -150,6 +187,9 @@ class SubstationRoleTest implements SubstationListener {
     @Override
     public void handleMessage(String sender, Message message) {
       requests.add(message);
+      if (message instanceof SubstationRequest.Attach attach) {
+        sessionId = attach.sessionId();
+      }
     }
 
     @Override
