@@ -83,6 +83,7 @@ time; the [manual](../README.md#documentation) describes today's.
 - [JVM options and thread priorities of a node](node-jvm-options.md)
 - [The optimizing compiler in every role](trained-compiler.md)
 - [Slices and overload in the substation client](client-overload.md)
+- [Refusing the inputs that overload a gateway](load-shedding.md)
 - [Parallel tests](parallel-tests.md)
 - [Real-time scheduling of the event loops](real-time-scheduling.md)
 - [Deleting files without stalling fsyncs](file-deletion.md)

@@ -22,4 +22,9 @@ At 5,600 substations, 25,127 cycles were reported over 1 s after their deadline,
 
 The cycle is still reported, and its answer still comes from the gateways, because a redundant client may have sent the same input. If even that is too much, or a listener blocks, `sendInputs` throws at a million queued inputs.
 
-`SubstationRoleTest` and `ClientOverloadTest` cover the three rules.
+### The first fix was not enough
+
+With 60 inputs of 64 KiB per tick, 1,286 cycles were still reported over a second late, the worst at 1.6 s. Their inputs had left on time. Netty runs queued tasks for up to a second before it fetches the due timers,
+and each tick's task took longer than the period. Tasks now only append to an `InputQueue`, and each turn sends 512 KiB of it. The latest report of that load then came 109 ms after the start of its tick.
+
+`InputQueueTest`, `SubstationRoleTest` and `ClientOverloadTest` cover these rules.

@@ -13,9 +13,6 @@ class LoadShedderTest {
   private static final long DEADLINE_US = 100_000;
   private static final int INPUT_BYTES = 65_536;
 
-  /** Ten milliseconds, and three for each input: 30 inputs fit the deadline. */
-  private static final LongUnaryOperator HEALTHY = bytes -> 10_000 + 3_000 * bytes / INPUT_BYTES;
-
   private final LoadShedder shedder = new LoadShedder();
   private final Map<Integer, Integer> substationCountsByGroup = new TreeMap<>();
   private int lateCheckCount;
@@ -24,7 +21,7 @@ class LoadShedderTest {
   void refusesOnlyTheLargestGroupAndThenKeepsEveryAcceptedCycleOnTime() {
     substationCountsByGroup.putAll(Map.of(1, 60, 2, 3));
 
-    runForSeconds(60, HEALTHY);
+    runForSeconds(60, LoadShedderTest::getHealthyLatencyUs);
 
     assertThat(lateCheckCount).isEqualTo(2);
     assertThat(shedder.getRefusedSubstations(2)).isEmpty();
@@ -34,10 +31,10 @@ class LoadShedderTest {
   @Test
   void acceptsEverythingAgainOnceTheOfferedLoadFits() {
     substationCountsByGroup.put(1, 60);
-    runForSeconds(10, HEALTHY);
+    runForSeconds(10, LoadShedderTest::getHealthyLatencyUs);
     substationCountsByGroup.put(1, 12);
 
-    runForSeconds(3, HEALTHY);
+    runForSeconds(3, LoadShedderTest::getHealthyLatencyUs);
 
     assertThat(shedder.getRefusedSubstations(1)).isEmpty();
   }
@@ -45,7 +42,7 @@ class LoadShedderTest {
   @Test
   void refusesNothingInAnOutageOfALoadThatItHasServed() {
     substationCountsByGroup.put(1, 28);
-    runForSeconds(6, HEALTHY);
+    runForSeconds(6, LoadShedderTest::getHealthyLatencyUs);
 
     runForSeconds(10, _ -> 10 * DEADLINE_US);
 
@@ -61,6 +58,11 @@ class LoadShedderTest {
     runForSeconds(12, _ -> 80_000);
 
     assertThat(shedder.getRefusedSubstations(1)).isEmpty();
+  }
+
+  /** Ten milliseconds, and three for each input: 30 inputs fit the deadline. */
+  private static long getHealthyLatencyUs(long tickBytes) {
+    return 10_000 + 3_000 * tickBytes / INPUT_BYTES;
   }
 
   private void runForSeconds(int seconds, LongUnaryOperator getLatencyUs) {
