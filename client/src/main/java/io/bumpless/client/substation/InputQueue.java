@@ -91,8 +91,7 @@ final class InputQueue {
   }
 
   private void sendSlice() {
-    int size = getSize();
-    if (size == 0) {
+    if (getSize() == 0) {
       return;
     }
     long nowNs = clock.getMonotonicNs();
@@ -105,7 +104,6 @@ final class InputQueue {
           entry.input().substation(), (_, count) -> count == null || count == 1 ? null : count - 1);
       sendInput(entry, nowNs);
     }
-    unsentCount.addAndGet(getSize() - size);
   }
 
   /** An overdue input is not transmitted, and must be reported at once. */
@@ -115,6 +113,7 @@ final class InputQueue {
   }
 
   private void sendInput(Entry entry, long nowNs) {
+    unsentCount.decrementAndGet();
     remainingBytes =
         Math.max(0, remainingBytes - INPUT_OVERHEAD_BYTES - entry.input().payload().length);
     sender.sendInput(entry.input(), getQueuedUs(entry, nowNs));
