@@ -71,6 +71,10 @@ final class CycleTracker {
 
   private long deadlineChangeTick;
   private @Nullable ReportPass reportPass;
+
+  /** Most inputs and results are for the same tick as the one before, so they skip the map. */
+  private @Nullable TickCycles lastUsed;
+
   private int cycleCount;
   private int outstandingCount;
 
@@ -200,6 +204,7 @@ final class CycleTracker {
         if (pass.cycles.cyclesByIndex.isEmpty()) {
           ticks.remove(pass.cycles.tick);
           changedTicks.remove(pass.cycles.tick);
+          lastUsed = null;
         }
       }
     }
@@ -249,13 +254,14 @@ final class CycleTracker {
   }
 
   private TickCycles getTickCycles(long tick) {
-    TickCycles cycles = ticks.get(tick);
+    TickCycles cycles = lastUsed != null && lastUsed.tick == tick ? lastUsed : ticks.get(tick);
     if (cycles == null) {
       cycles = new TickCycles(tick, options.timing().getStartUs(tick), newestDeadlineUs);
       ticks.put(tick, cycles);
       markChanged(cycles);
       scheduleDeadline(cycles);
     }
+    lastUsed = cycles;
     return cycles;
   }
 
