@@ -18,6 +18,8 @@ final class GatewayAvailability {
     /** It has been up for long enough to take load from others. */
     STABLE,
     UP,
+    /** It is up, but stalls more than the others. */
+    SLOW,
     /** It may be restarting, or its whole zone is down. Its groups wait for it. */
     DOWN,
     /** It has been down for the repair delay. */
@@ -26,7 +28,7 @@ final class GatewayAvailability {
     ABANDONED;
 
     boolean isUp() {
-      return this == STABLE || this == UP;
+      return this == STABLE || this == UP || this == SLOW;
     }
 
     boolean isLost() {
@@ -44,11 +46,12 @@ final class GatewayAvailability {
   }
 
   /** Takes {@code observation}, and returns the state of every gateway. */
-  Map<String, State> updateStates(Topology topology, Observation observation, long nowNs) {
+  Map<String, State> updateStates(
+      Topology topology, Observation observation, SlowGateways slowGateways, long nowNs) {
     Map<String, State> states = new HashMap<>();
     for (Topology.Node node : topology.nodes()) {
       if (node.role() == NodeRole.GATEWAY) {
-        State observed = observeState(node.name(), observation);
+        State observed = observeState(node.name(), observation, slowGateways);
         Period period =
             periodsByGateway.merge(
                 node.name(),
@@ -67,9 +70,10 @@ final class GatewayAvailability {
     return states;
   }
 
-  private static State observeState(String gateway, Observation observation) {
+  private static State observeState(
+      String gateway, Observation observation, SlowGateways slowGateways) {
     if (observation.isUp(gateway)) {
-      return State.UP;
+      return slowGateways.isSlow(gateway) ? State.SLOW : State.UP;
     }
     return observation.lostNodes().contains(gateway) ? State.LOST : State.DOWN;
   }

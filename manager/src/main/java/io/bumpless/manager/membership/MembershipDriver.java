@@ -2,6 +2,8 @@ package io.bumpless.manager.membership;
 
 import io.bumpless.manager.LeaderContext;
 import io.bumpless.manager.cluster.Observation;
+import io.bumpless.manager.relocation.RelocationDriver;
+import io.bumpless.manager.relocation.SlowNodeDetector;
 import io.bumpless.manager.state.DesiredState;
 import io.bumpless.manager.state.LogEntry;
 import java.util.List;
@@ -21,6 +23,7 @@ public final class MembershipDriver {
 
   private final LeaderContext context;
   private final GatewayAvailability availability;
+  private final SlowNodeDetector detector = new SlowNodeDetector();
 
   public MembershipDriver(LeaderContext context) {
     this.context = context;
@@ -32,9 +35,13 @@ public final class MembershipDriver {
     Observation observation = context.monitor().observe();
     DesiredState desired = context.getState().getDesired();
     long nowNs = context.environment().clock().getMonotonicNs();
-    var states = availability.updateStates(context.topology(), observation, nowNs);
+    SlowGateways slowGateways =
+        SlowGateways.detectGateways(
+            detector, context.traces().getDelays(), observation, desired.getTiming().deadlineUs());
+    var states = availability.updateStates(context.topology(), observation, slowGateways, nowNs);
     List<LogEntry.MemberEdit> edits =
-        new MembershipPlanner(context.topology(), desired, observation, states).planEdits();
+        new MembershipPlanner(context.topology(), desired, observation, states)
+            .planEdits(RelocationDriver.isPermitted(context) ? slowGateways : SlowGateways.NONE);
     for (LogEntry.MemberEdit edit : edits) {
       LOGGER.info(
           "{} the change of groupId={} to {}",

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.bumpless.manager.cluster.Observation;
 import io.bumpless.manager.membership.GatewayAvailability.State;
+import io.bumpless.manager.relocation.SlowNodeDetector.SlowNode;
 import io.bumpless.manager.state.DesiredState;
 import io.bumpless.manager.state.LogEntry.MemberEdit;
 import io.bumpless.model.NodeRole;
@@ -19,17 +20,21 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
  * Plans the next step in the members of each input group. It replaces lost and drained gateways,
- * removes a lost one that has no replacement, and evens out zones and load.
+ * removes a lost one that has no replacement, leaves slow ones, and evens out zones and load.
  *
  * <p>A change has two steps. The first names the new members, and makes them host the group beside
  * the old ones. The group then decides the change in its own seal log. The second step releases the
  * former members.
  */
 final class MembershipPlanner {
+  /** A gateway takes groups from a slow one up to this share of the mean count. */
+  private static final int MAX_LOAD_PERCENT = 150;
+
   private final DesiredState desired;
   private final Observation observation;
   private final Map<String, State> states;
@@ -47,10 +52,13 @@ final class MembershipPlanner {
     listGroups().forEach(group -> addGroupCounts(group.targetMembership().gateways(), 1));
   }
 
-  List<MemberEdit> planEdits() {
+  List<MemberEdit> planEdits(SlowGateways slowGateways) {
     List<MemberEdit> edits = new ArrayList<>();
     for (GroupPlan group : listGroups()) {
       repairMembers(group).or(() -> finishChange(group)).ifPresent(edits::add);
+    }
+    if (edits.isEmpty() && desired.transitions().isEmpty()) {
+      edits.addAll(leaveSlowGateways(slowGateways));
     }
     // Balancing copies a group's history, so it moves one member at a time in a quiet cluster.
     if (edits.isEmpty()
@@ -89,6 +97,66 @@ final class MembershipPlanner {
     return isPossible && !members.equals(current)
         ? Optional.of(startChange(group, members))
         : Optional.empty();
+  }
+
+  /** Takes one group from each slow gateway, first one that has a second slow member. */
+  private Collection<MemberEdit> leaveSlowGateways(SlowGateways slowGateways) {
+    Map<Integer, MemberEdit> editsByGroup = new LinkedHashMap<>();
+    for (SlowNode slow : slowGateways.listWorthLeaving(observation)) {
+      List<GroupPlan> groups =
+          listGroups().stream()
+              .filter(group -> group.gateways().contains(slow.name()))
+              .filter(group -> !group.isChangingMembers())
+              .filter(group -> !editsByGroup.containsKey(group.groupId()))
+              .sorted(
+                  Comparator.comparingLong(
+                      group -> -group.gateways().stream().filter(slowGateways::isSlow).count()))
+              .toList();
+      for (GroupPlan group : groups) {
+        Optional<List<String>> members =
+            replaceMember(group, slow.name(), spare -> canRelieve(spare, slow, slowGateways));
+        if (members.isPresent()) {
+          editsByGroup.put(group.groupId(), startChange(group, members.get()));
+          break;
+        }
+      }
+    }
+    return editsByGroup.values();
+  }
+
+  private boolean canRelieve(String spare, SlowNode slow, SlowGateways slowGateways) {
+    int memberCount = groupCountsByGateway.values().stream().mapToInt(Integer::intValue).sum();
+    return slowGateways.isWorthJoining(spare, slow)
+        && getGroupCount(spare)
+            < Math.ceilDiv(memberCount * MAX_LOAD_PERCENT, 100 * zonesByGateway.size());
+  }
+
+  /**
+   * Returns the members with the least loaded of the spares that {@code isSuitable} accepts in
+   * place of {@code leaving}. They keep as many zones, and a majority of the first members.
+   */
+  private Optional<List<String>> replaceMember(
+      GroupPlan group, String leaving, Predicate<String> isSuitable) {
+    List<String> current = group.targetMembership().gateways();
+    if (observation.getVoters(group).size() < current.size()) {
+      return Optional.empty();
+    }
+    return listSpares(current)
+        .filter(isSuitable)
+        .sorted(Comparator.comparing(this::getGroupCount))
+        .map(
+            spare ->
+                current.stream().map(member -> member.equals(leaving) ? spare : member).toList())
+        .filter(members -> countZones(members) >= countZones(current))
+        .filter(members -> hasInitialMajority(group, members))
+        .findFirst();
+  }
+
+  /** Every client of a group has known its first members. */
+  private static boolean hasInitialMajority(GroupPlan group, List<String> members) {
+    return group
+        .targetMembership()
+        .isMajority((int) members.stream().filter(group.initialGateways()::contains).count());
   }
 
   /** A spare shares a zone with a member only if no other zone is about to have one again. */
@@ -147,23 +215,26 @@ final class MembershipPlanner {
     }
     members.add(spare);
     long addedZoneCount = countZones(members) - countZones(current);
-    int initialCount = (int) members.stream().filter(group.initialGateways()::contains).count();
     boolean isMoreEven =
-        getGroupCount(leaving) > getGroupCount(spare) + 1
-            && group.targetMembership().isMajority(initialCount);
+        getGroupCount(leaving) > getGroupCount(spare) + 1 && hasInitialMajority(group, members);
     return addedZoneCount > 0 || (addedZoneCount == 0 && isMoreEven)
         ? Optional.of(members)
         : Optional.empty();
   }
 
-  /** Prefers a zone without one of {@code members}, and then few groups. */
+  /** Prefers a zone without one of {@code members}, then one that is not slow, then few groups. */
   private Optional<String> findSpare(List<String> members, List<String> excluded) {
-    return zonesByGateway.keySet().stream()
-        .filter(gateway -> getState(gateway).isUp() && !excluded.contains(gateway))
-        .filter(gateway -> !desired.drainedNodes().contains(gateway))
+    return listSpares(excluded)
         .min(
             Comparator.<String, Boolean>comparing(gateway -> !isInOtherZone(gateway, members))
+                .thenComparing(gateway -> getState(gateway) == State.SLOW)
                 .thenComparing(this::getGroupCount));
+  }
+
+  private Stream<String> listSpares(List<String> excluded) {
+    return zonesByGateway.keySet().stream()
+        .filter(gateway -> getState(gateway).isUp() && !excluded.contains(gateway))
+        .filter(gateway -> !desired.drainedNodes().contains(gateway));
   }
 
   /** A drained gateway that runs is better than no third member. */

@@ -3,7 +3,7 @@ package io.bumpless.manager.relocation;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.manager.LeaderContext;
-import io.bumpless.manager.relocation.SlowWorkerDetector.SlowWorker;
+import io.bumpless.manager.relocation.SlowNodeDetector.SlowNode;
 import io.bumpless.manager.state.AdministrationLog;
 import io.bumpless.manager.state.Change;
 import io.bumpless.manager.state.ClusterState;
@@ -38,7 +38,7 @@ public final class RelocationDriver {
   }
 
   private final LeaderContext context;
-  private final SlowWorkerDetector detector = new SlowWorkerDetector();
+  private final SlowNodeDetector detector = new SlowNodeDetector();
   private boolean isPlanning;
   private long nextBatchNs;
 
@@ -51,19 +51,26 @@ public final class RelocationDriver {
     lastUndeferredNs = nextBatchNs;
   }
 
+  /** Under a freeze, slow nodes are left only as a repair: while cycles are late. */
+  public static boolean isPermitted(LeaderContext context) {
+    AdministrationLog administration = context.getState().getAdministration();
+    return !administration.isEnabled(Safeguard.NO_RELOCATION)
+        && (!administration.isEnabled(Safeguard.FREEZE) || context.traces().hasLateCycles());
+  }
+
   /** Call it once a second. */
   public void advance() {
     ClusterState state = context.getState();
     DesiredState desired = state.getDesired();
     Map<String, NodeDelay> delays = context.traces().getDelays();
-    List<SlowWorker> slowWorkers =
-        detector.findSlowWorkers(selectBusyWorkers(delays), desired.getTiming().deadlineUs());
+    List<SlowNode> slowWorkers =
+        detector.findSlowNodes(selectBusyWorkers(delays), desired.getTiming().deadlineUs());
     boolean isDeferred = checkDeferral();
     if (slowWorkers.isEmpty()
         || isPlanning
         || getMonotonicNs() < nextBatchNs
         || isDeferred
-        || !isPermitted(state.getAdministration())) {
+        || !isPermitted(context)) {
       return;
     }
     isPlanning = true;
@@ -93,12 +100,6 @@ public final class RelocationDriver {
         .flatMap(component -> component.hosting().targets().stream())
         .forEach(worker -> busyDelays.computeIfAbsent(worker, delays::get));
     return busyDelays;
-  }
-
-  /** Under a freeze, replicas leave a slow worker only as a repair: while cycles are late. */
-  private boolean isPermitted(AdministrationLog administration) {
-    return !administration.isEnabled(Safeguard.NO_RELOCATION)
-        && (!administration.isEnabled(Safeguard.FREEZE) || context.traces().hasLateCycles());
   }
 
   /** A change that is being placed counts on the present hosts, so it always defers relocations. */

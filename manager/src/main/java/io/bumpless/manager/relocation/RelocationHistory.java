@@ -49,7 +49,7 @@ final class RelocationHistory {
 
   /** Returns the record of the relocation with {@code index} among those that start now. */
   Relocation createRelocation(
-      int index, SlowWorkerDetector.SlowWorker worker, String spare, int replicaCount) {
+      int index, SlowNodeDetector.SlowNode worker, String spare, int replicaCount) {
     return new Relocation(
         lastSequence + 1 + index,
         unixUs,

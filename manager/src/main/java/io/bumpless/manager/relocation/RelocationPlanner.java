@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.bumpless.manager.cluster.Observation;
 import io.bumpless.manager.planning.Modes;
-import io.bumpless.manager.relocation.SlowWorkerDetector.SlowWorker;
+import io.bumpless.manager.relocation.SlowNodeDetector.SlowNode;
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.Deployment;
 import io.bumpless.manager.state.DesiredState;
@@ -33,12 +33,6 @@ import java.util.TreeMap;
 final class RelocationPlanner {
   /** At most this share of the busy workers is being left at a time. */
   private static final int MAX_MOVING_PERCENT = 10;
-
-  /**
-   * A worker must have been slow for as long as its state would take at this rate, which is about a
-   * tenth of a transfer's. Slowness predicts only about as far ahead as it has lasted.
-   */
-  private static final long STATE_BYTES_PER_SLOW_SECOND = 4 << 20;
 
   /** Masking a stall costs a round trip between sites, so it counts this little by itself. */
   private static final int OWN_RISK_DIVISOR = 4;
@@ -75,7 +69,7 @@ final class RelocationPlanner {
   }
 
   /** {@code slowWorkers} has the slowest first. */
-  Batch planBatch(List<SlowWorker> slowWorkers) {
+  Batch planBatch(List<SlowNode> slowWorkers) {
     Deployment deployment = desired.deployment();
     Deployment overlap = desired.createOverlap();
     List<String> spares = listSpares(overlap);
@@ -93,9 +87,9 @@ final class RelocationPlanner {
             new Placement(topology, Set.copyOf(spares)),
             Modes.createMode(deployment, observation),
             desired.transitions().isEmpty() ? null : Modes.createMode(overlap, observation));
-    Map<String, SlowWorker> pairedWorkers = new HashMap<>();
+    Map<String, SlowNode> pairedWorkers = new HashMap<>();
     int maxCount = countFreeSlots(deployment);
-    for (SlowWorker worker : sortByRisk(slowWorkers, replacements)) {
+    for (SlowNode worker : sortByRisk(slowWorkers, replacements)) {
       if (pairedWorkers.size() < maxCount && pairWorker(worker, spares, replacements)) {
         pairedWorkers.put(worker.name(), worker);
       }
@@ -122,9 +116,9 @@ final class RelocationPlanner {
   }
 
   /** A cycle is late when two replicas stall together, so a worker with a slow peer comes first. */
-  private List<SlowWorker> sortByRisk(List<SlowWorker> workers, WorkerReplacements replacements) {
-    Map<SlowWorker, Long> risks = new HashMap<>();
-    for (SlowWorker worker : workers) {
+  private List<SlowNode> sortByRisk(List<SlowNode> workers, WorkerReplacements replacements) {
+    Map<SlowNode, Long> risks = new HashMap<>();
+    for (SlowNode worker : workers) {
       long peerDelayUs =
           replacements.listMovableTasks(worker.name()).stream()
               .flatMap(task -> task.hosts().stream())
@@ -153,12 +147,12 @@ final class RelocationPlanner {
 
   /** Adds a replacement by the first suitable one of {@code spares}, and removes that. */
   private boolean pairWorker(
-      SlowWorker worker, List<String> spares, WorkerReplacements replacements) {
+      SlowNode worker, List<String> spares, WorkerReplacements replacements) {
     List<Mode.Task> tasks = replacements.listMovableTasks(worker.name());
     long stateBytes = tasks.stream().mapToLong(Mode.Task::stateBytes).sum();
     if (tasks.isEmpty()
         || history.isHeld(worker.name())
-        || stateBytes > worker.slowSeconds() * STATE_BYTES_PER_SLOW_SECOND
+        || !worker.justifiesCopying(stateBytes)
         || !tasks.stream().allMatch(task -> canLeave(getComponent(task), worker.name()))) {
       return false;
     }
@@ -200,7 +194,7 @@ final class RelocationPlanner {
         .allMatch(tick -> staying.findDigest(streamId, tick) != null);
   }
 
-  private Batch createBatch(List<Replacement> admitted, Map<String, SlowWorker> workersByName) {
+  private Batch createBatch(List<Replacement> admitted, Map<String, SlowNode> workersByName) {
     List<Relocation> relocations = new ArrayList<>();
     Map<Integer, Hosting> hostings = new TreeMap<>();
     for (Replacement replacement : admitted) {
