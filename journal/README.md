@@ -62,7 +62,7 @@ time; the [manual](../README.md#documentation) describes today's.
 ## Operations
 
 - [Tracing](tracing.md)
-- [Leaving slow workers](leaving-slow-workers.md)
+- [Leaving slow workers and gateways](leaving-slow-workers.md)
 - [One health function, and counters that do not fall](health.md)
 - [A status page that outlives the leader](status-page.md)
 - [Backup and restore](backup.md)

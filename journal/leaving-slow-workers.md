@@ -1,4 +1,4 @@
-# Leaving slow workers
+# Leaving slow workers and gateways
 
 **Problem.** At [full size](full-size-starting-point.md), one worker with 54% steal time was last in a third of the ticks while 60 workers were idle. [Hedging](hedged-frames.md) masks one slow replica
 of a fragment, but a cycle is late when two stall together, and the slowest tenth of the machines has a third of all stalls. A machine's steal time predicts the next 10 s well (correlation 0.85) and the next minute partly (0.55).
@@ -11,6 +11,10 @@ Placing the components again would have changed the schedule under every operato
 **Rank by delay, not by the slow flag.** The flag of [tracing](tracing.md#lateness-without-inheritance) is a coin toss at 25 to 30% stalled time, and it is raised by one pause.
 The mean wake-up delay is the one measure that busy and idle workers share. Its standard error comes from the differences between the ten seconds of the window, so a single pause or a burst
 on a shared host proves nothing, and no timer is needed for that.
+
+**Count steal time.** The first version used the probe alone, because that works in the simulator and under signals. A run on 499 virtual machines, made before any relocation existed, showed that it would have found too little: the real-time loop
+woke up after 0.6, 0.9 and 2.2 ms at 25, 35 and 55% steal time, while frames to such a machine took 50 to 300 ms. An idle worker's probe was also twice as late as a busy one's. Each second now counts with its probes or with
+6 ms times its share of steal time, whichever is more. That is what the probe measures under the fitted stalls.
 
 **Compare with the median busy worker, and with the spare.** The spare alone is not enough: if load itself delayed wake-ups, every busy worker would look worse than every idle one, for ever.
 Where only some replicas slow their worker, the time for which they must stay doubles with each move.
@@ -34,3 +38,63 @@ In the simulator: `--latency --stall-scale 1.5 --step-time-factor 0.6 --message-
 | | On | 0, 0, 0, 2 | 33.2, 56.2, 76.7 | 20 |
 | Connected | Off | 237, 66, 45, 46 | 41.0, 76.8, 100.3 | |
 | | On | 0, 0, 0, 0 | 34.7, 56.2, 70.9 | 24 |
+| Two regions, at scale 2.5 | Off | 2,852, 256, 56, 1,471 | 48.0, 96.8, 121.5 | |
+| | On | 48, 77, 19, 92 | 40.4, 72.8, 95.1 | 26 |
+| | One standard error instead of two | 26, 5, 20, 119 | 40.4, 72.0, 93.1 | 34 |
+| | A batch each second, for 30% of the workers | 113, 80, 3, 17 | 40.3, 73.0, 95.9 | 27 |
+
+Neither variant is a clear gain. Two errors stay for calling a worker slow, since one pause can span two seconds, and one is enough against the spare.
+
+### Real processes
+
+The first version ran alternately with its parent commit on 32 cores: the two regions above, 72 processes that an outside script stops at scale 2, with data directories in memory. Each run had 30 s of warm-up,
+and 45 s with three swaps. The processes kept 25 of the cores busy. Steal is the time that all cores waited for the host.
+
+| seed | relocation | steal, s | missed of 36,000 | p50, p99, p99.9, ms | swaps, s | relocations |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | Off | 55 | 27 | 36.1, 78.0, 96.5 | 1.8 to 2.0 | |
+| | On | 3 | 28 | 31.2, 69.2, 93.2 | 1.5 to 2.1 | 11 |
+| 2 | Off | 3 | 8 | 30.7, 73.4, 92.0 | 1.3 to 1.9 | |
+| | On | 1 | 26 | 28.1, 73.2, 92.2 | 1.3 to 1.7 | 11 |
+| 3 | Off | 1 | 530 | 40.6, 107.2, 160.8 | 1.5 to 1.9 | |
+| | On | 10 | 305 | 37.2, 96.4, 126.4 | 1.7 to 1.9 | 13 |
+
+The gain is far smaller than in the simulator, and seed 2 is worse, by one burst. With 12 spares, most of them soon slow, there was little to choose from. That led to the next section.
+
+## More spares
+
+Placement left an eighth of the workers idle, so only the slowest eighth could be avoided. The same simulation at scale 2 on 48 workers, with `--step-time-factor 0.5 --seconds 100`:
+
+| idle workers | two regions: missed of 80,000; p50, p99.9 | connected |
+| --- | --- | --- |
+| 12% | 261, 129, 0, 81; 41.9, 99.7 ms | 239, 148, 12, 88; 44.7, 100.3 ms |
+| 25% | 97, 10, 0, 32; 39.5, 89.2 ms | 77, 10, 0, 20; 39.9, 87.8 ms |
+| **38%** | 44, 0, 0, 4; 36.2, 80.0 ms | 89, 13, 0, 0; 40.3, 85.7 ms |
+| 50% | | 53, 77, 0, 6; 40.9, 88.0 ms |
+
+So a narrow schedule on the fastest machines beats a wide one with more margin. Placement now tries 38% and 25% first, and keeps a schedule that takes at most 85% of its window.
+
+The first attempt chose among all variants, and a test of the host lists per group caught it: for 1.1 ms of margin, each of Larkmoor's groups was spread over 26 host lists. Narrow schedules now use only the confined variant, and also try the nearest
+width that equal groups share evenly; with 98 lists instead of 100, no confined schedule met the target. Larkmoor on 480 workers:
+
+| | busy workers | margin during a change | host lists per group |
+| --- | --- | --- | --- |
+| Before | 423 | 7.4 ms | 7; 26 to 28 on 390 or 470 workers |
+| All variants | 300 | 5.1 ms | 26 |
+| **Confined** | 300 | 4.0 ms | 5, also on 390 or 470 workers |
+
+**Relocations made a pinned move expensive.** The workers that a change names no longer form one host list, but belong to three. With random permutations of the workers, the move of a 5 ms step was refused as it stood
+in 2 of 3 cases with 423 busy workers and 3 of 9 with 300. The fallback rescheduled the whole network: it moved 155 to 701 components and took all spares. Spares now replace the named workers first. That moves 23 to 75 components and keeps the margin.
+
+## Gateways
+
+One design keeps a fourth, warm host for each group, and rotates the voters. The table bounds what any such design can gain: the connected network on 60 workers and 9 gateways, at scale 2, with `--step-time-factor 0.5 --warm-up-seconds 40 --seconds 120`.
+
+| gateways | missed of 96,000 | p50, p99, p99.9, ms |
+| --- | --- | --- |
+| Stall, and groups stay | 48, 4, 36, 20 | 39.5, 67.2, 89.2 |
+| **Stall, and groups leave the slow ones** | 20, 0, 0, 36 | 38.4, 64.1, 84.1 |
+| Never stall | 5, 0, 0, 0 | 32.5, 52.9, 67.3 |
+
+An ordinary change of members gets part of that, without a new protocol and without a third more traffic for every group. Its cost is the copy of the group's history, so the rule for states applies: a gateway must have been slow for a second per 4 MiB.
+After a day, groups thus leave only a gateway that has been slow for tens of minutes. One of the twelve at full size had 51% steal time for all ten minutes.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.NodeRole;
+import io.bumpless.protocol.api.ClusterStatus;
 import io.bumpless.protocol.api.ComponentStatus;
 import io.bumpless.protocol.api.OperatorService;
 import io.bumpless.protocol.api.Relocation;
@@ -19,7 +20,10 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
-/** Nine workers in three sites. A relay starts on the first three, and the others are spares. */
+/**
+ * Nine workers and gateways in three sites. A relay starts on the first three of each, and the
+ * others are spares.
+ */
 class RelocationTest {
   private static final long STALL_NS = 10_000_000;
   private static final List<String> FIRST_HOSTS = List.of("worker-0", "worker-1", "worker-2");
@@ -27,7 +31,7 @@ class RelocationTest {
   private final Simulation simulation = new Simulation(1);
   private final RandomGenerator random = simulation.splitRandom();
   private final Testbed testbed =
-      new Testbed(simulation, SimulatedCluster.createTopology(3, 9, 3, 2_000));
+      new Testbed(simulation, SimulatedCluster.createTopology(9, 9, 3, 2_000));
 
   @Test
   void replicasMoveToTheFasterSpareOfTheZoneWithinTwelveSeconds() {
@@ -202,6 +206,49 @@ class RelocationTest {
 
     assertThat(getRelay().nodes()).containsExactly("worker-0", "worker-4", "worker-2");
     assertThat(listRelocations()).isEmpty();
+  }
+
+  @Test
+  void changeThatPinsAStepToBusyWorkersFirstMovesTheirReplicasToSpares() {
+    ComponentSpec first = Probes.createRelay("a", "1", 25_000, Map.of());
+    ComponentSpec second = Probes.createRelay("b", "1", 25_000, Map.of());
+    testbed.operator.applyNetwork(Probes.createNetwork(first, second));
+    List<String> busyWorkers = getRelay().nodes();
+
+    testbed.operator.applyNetwork(
+        Probes.createNetwork(first, new ComponentSpec(second.definition(), 3, busyWorkers)));
+
+    assertThat(getRelay().nodes()).containsExactly("worker-6", "worker-7", "worker-8");
+    checkCycles();
+  }
+
+  @Test
+  void groupStaysWhileAllGatewaysAreEquallySlow() {
+    applyRelay(Probes.createProbe("a-relay", 1, "a"));
+
+    testbed.getNames(NodeRole.GATEWAY).forEach(this::startStalls);
+    runSeconds(60);
+
+    assertThat(listUsedGateways()).containsExactly("gateway-0", "gateway-1", "gateway-2");
+  }
+
+  @Test
+  void groupLeavesASlowGatewayForTheFasterOneOfItsZone() {
+    applyRelay(Probes.createProbe("a-relay", 1, "a"));
+
+    startStalls("gateway-0");
+    startStalls("gateway-3");
+    runSeconds(100);
+
+    assertThat(listUsedGateways()).containsExactly("gateway-1", "gateway-2", "gateway-6");
+    checkCycles();
+  }
+
+  private List<String> listUsedGateways() {
+    return testbed.fetchStatus().nodes().stream()
+        .filter(node -> node.role() == NodeRole.GATEWAY && node.replicaCount() > 0)
+        .map(ClusterStatus.Node::name)
+        .toList();
   }
 
   private void applyRelay(ComponentSpec... relays) {

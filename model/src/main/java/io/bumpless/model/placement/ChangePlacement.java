@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the least disruptive placement under which one change is admitted. In order, it tries the
- * running schedule, a new schedule on the same hosts, moves within the change, and moves before it.
+ * running schedule, an {@link Eviction}, a new schedule on the same hosts, moves within the change,
+ * and moves before it.
  */
 final class ChangePlacement {
   /** A larger state moves only if moving the smaller ones does not suffice. */
@@ -56,6 +57,10 @@ final class ChangePlacement {
         || oldMode.tasks().stream().noneMatch(task -> isInScope.test(task.name()))) {
       return placed;
     }
+    Optional<Result> evicted = allowsEarlyMoves ? evictFirst(placed.mode()) : Optional.empty();
+    if (evicted.isPresent()) {
+      return evicted.get();
+    }
     Result best = placed;
     for (long maxStateBytes : listMovedStateLimits()) {
       Result next = reschedule(placed.mode(), maxStateBytes);
@@ -72,6 +77,11 @@ final class ChangePlacement {
       best = isBetterIfUnproven(next, best) ? next : best;
     }
     return best;
+  }
+
+  private Optional<Result> evictFirst(Mode placed) {
+    Mode target = Eviction.evictTasks(placement, oldMode, placed, placedNames, SMALL_STATE_BYTES);
+    return target.equals(placed) ? Optional.empty() : moveFirst(target);
   }
 
   /** Schedules the scope again. New tasks may go anywhere, whatever {@code placed} gave them. */

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -21,7 +22,7 @@ import java.util.stream.Stream;
  * count of open host lists. Each worker and each fragment on a cycle's path is one more that may
  * stall, so a wider or finer schedule must gain time to be chosen.
  *
- * <p>The search tries a fixed list of variants at no more than five widths. Its time thus depends
+ * <p>The search tries a fixed list of variants at no more than nine widths. Its time thus depends
  * only on the size of the graph, and its result not on the speed of the machine.
  */
 final class ScheduleSearch {
@@ -39,8 +40,16 @@ final class ScheduleSearch {
   /** The same for twice the host lists, which would otherwise be spares. */
   private static final double WIDTH_COST_SHARE = 0.25;
 
-  /** The share of the host lists that stays idle, for repair and for leaving slow machines. */
+  /**
+   * The least share of the host lists that stays idle, for repair and for leaving slow machines.
+   */
   private static final int SPARE_PERCENT = 12;
+
+  /**
+   * Larger shares of spares, for which a schedule must meet the target. The busy workers are then
+   * the fastest ones, which gains far more than a margin; see journal/leaving-slow-workers.md.
+   */
+  private static final List<Integer> AMPLE_SPARE_PERCENTS = List.of(38, 25);
 
   /** A schedule that takes more of its window is worth spare workers, or further moves. */
   private static final int TARGET_PERCENT = 85;
@@ -141,9 +150,14 @@ final class ScheduleSearch {
       return planSchedule(width, createVariant(width, GRAIN_DIVISORS.get(2), Stealing.BALANCED));
     }
     long minLoadUs = Math.max(graph.getCriticalPathUs(), budgetUs * MIN_LOAD_PERCENT / 100);
-    int usableWidth = maxWidth - Math.max(1, maxWidth * SPARE_PERCENT / 100);
     firstWidth =
-        limitWidth(Math.min(Math.ceilDiv(loadUs, minLoadUs), (long) (usableWidth * loadShare)));
+        limitWidth(
+            Math.min(
+                Math.ceilDiv(loadUs, minLoadUs), shareWidth(maxWidth, SPARE_PERCENT, loadShare)));
+    Optional<Candidate> narrow = searchNarrowWidths(maxWidth, loadShare);
+    if (narrow.isPresent()) {
+      return narrow.get();
+    }
     int width = firstWidth;
     Candidate best = searchVariants(width, GRAIN_DIVISORS);
     // Regions that are placed later need their share, so a better margin justifies no more.
@@ -165,9 +179,41 @@ final class ScheduleSearch {
     return best;
   }
 
+  /**
+   * Returns the narrowest schedule that meets the target with an ample share of spares. Its groups
+   * stay on their own host lists, or fewer workers would give each gateway more peers.
+   */
+  private Optional<Candidate> searchNarrowWidths(int maxWidth, double loadShare) {
+    return AMPLE_SPARE_PERCENTS.stream()
+        .map(sparePercent -> shareWidth(maxWidth, sparePercent, loadShare))
+        .flatMap(width -> Stream.of(width, roundToGroups(width)))
+        .map(this::limitWidth)
+        .distinct()
+        .sorted()
+        .filter(width -> width < firstWidth)
+        .filter(width -> CostModel.addPreparationLoad(loadUs / width) < getTargetUs())
+        .map(width -> searchVariants(width, GRAIN_DIVISORS, List.of(Stealing.CONFINED)))
+        .filter(this::meetsTarget)
+        .findFirst();
+  }
+
+  /** Returns the nearest width that equal groups share evenly. */
+  private long roundToGroups(long width) {
+    long groupCount = graph.vertices.stream().map(vertex -> vertex.group).distinct().count();
+    return width < groupCount ? width : (width + groupCount / 2) / groupCount * groupCount;
+  }
+
+  /** Returns {@code loadShare} of the host lists that are no spares. */
+  private static long shareWidth(int maxWidth, int sparePercent, double loadShare) {
+    return (long) ((maxWidth - Math.max(1, maxWidth * sparePercent / 100)) * loadShare);
+  }
+
+  private long getTargetUs() {
+    return getWindowUs() * TARGET_PERCENT / 100;
+  }
+
   private boolean meetsTarget(Candidate candidate) {
-    return candidate.shortage == Shortage.NONE
-        && candidate.makespanUs <= getWindowUs() * TARGET_PERCENT / 100;
+    return candidate.shortage == Shortage.NONE && candidate.makespanUs <= getTargetUs();
   }
 
   /**
@@ -192,8 +238,13 @@ final class ScheduleSearch {
   }
 
   private Candidate searchVariants(int width, List<Integer> grainDivisors) {
+    return searchVariants(width, grainDivisors, List.of(Stealing.values()));
+  }
+
+  private Candidate searchVariants(
+      int width, List<Integer> grainDivisors, List<Stealing> stealings) {
     List<Candidate> candidates = new ArrayList<>();
-    for (Variant variant : listVariants(width, grainDivisors)) {
+    for (Variant variant : listVariants(width, grainDivisors, stealings)) {
       Candidate candidate = planSchedule(width, variant);
       // A finer grain would move more running tasks.
       if (mayMoveRunningTasks && meetsTarget(candidate)) {
@@ -210,12 +261,13 @@ final class ScheduleSearch {
   }
 
   /** Returns the variants from the coarsest on. Without several processors, nothing is stolen. */
-  private List<Variant> listVariants(int width, List<Integer> grainDivisors) {
+  private List<Variant> listVariants(
+      int width, List<Integer> grainDivisors, List<Stealing> stealings) {
     return grainDivisors.stream()
         .flatMap(
             divisor ->
-                Stream.of(Stealing.values())
-                    .limit(width > 1 && divisor > 1 ? Stealing.values().length : 1)
+                stealings.stream()
+                    .limit(width > 1 && divisor > 1 ? stealings.size() : 1)
                     .map(stealing -> createVariant(width, divisor, stealing)))
         .distinct()
         .toList();

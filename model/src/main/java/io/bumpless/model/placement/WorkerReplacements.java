@@ -27,6 +27,12 @@ public final class WorkerReplacements {
     public List<String> replaceHost(List<String> hosts) {
       return hosts.stream().map(host -> host.equals(worker) ? spare : host).toList();
     }
+
+    Mode applyTo(Mode mode) {
+      Set<String> names = tasks.stream().map(Mode.Task::name).collect(Collectors.toSet());
+      return mode.mapTasks(
+          task -> names.contains(task.name()) ? task.withHosts(replaceHost(task.hosts())) : task);
+    }
   }
 
   private final MoveAdmission admission;
@@ -104,13 +110,11 @@ public final class WorkerReplacements {
   }
 
   private Mode applyReplacements(List<Replacement> applied) {
-    Map<String, Mode.Task> tasksByName = new HashMap<>();
+    Mode mode = admission.mode();
     for (Replacement replacement : applied) {
-      for (Mode.Task task : replacement.tasks()) {
-        tasksByName.put(task.name(), task.withHosts(replacement.replaceHost(task.hosts())));
-      }
+      mode = replacement.applyTo(mode);
     }
-    return admission.mode().withSchedulesOf(tasksByName);
+    return mode;
   }
 
   private boolean keepsZones(Replacement replacement, Mode.Task task) {

@@ -53,6 +53,17 @@ class SlowWorkersTest {
   }
 
   @Test
+  void overAThirdOfTheWorkersStaysIdleIfTheDeadlineAllows() {
+    Placement.Result placed =
+        Placement.planInitialNetwork(createTopology(144, 15_000), createGrid(6, 500));
+
+    assertThat(placed.isAdmitted()).isTrue();
+    assertThat(placed.mode().computeLoadsUs()).hasSize(90);
+    assertThat(placed.mode().splitIntoRegions())
+        .allMatch(region -> region.stream().map(Mode.Task::hosts).distinct().count() == 5);
+  }
+
+  @Test
   void rebalancingFillsNoSlowWorker() {
     Topology topology = createTopology(6, 0);
     Mode mode =
