@@ -18,6 +18,10 @@ The answer has no other field that it compares. Inverting the CRC for every inpu
 **Why no gateway can close it.** Take two runs in which a gateway has sealed a payload, and has read no input of that tick from the session. In one, the client has sent that payload through another gateway. In the other, it is about to send a colliding one.
 The gateway cannot tell them apart, yet the client compares only the CRC and length, so any answer is wrong in one run. Without an answer, a session that sends nothing would get no commands. Only the client can close it, by requesting hashes.
 
+**Failed attempt.** Only payloads that end in their CRC-32 collide in practice, and they all have the CRC `0x2144DF1C`. So the gateway inverted that CRC whenever it had not read the session's input. The open test passed,
+and so did all others. But a single sender of such payloads was then told "refused" for every accepted input that one gateway had missed, which any partition or restart causes.
+`sessionWithoutHashesIsToldOfAnAcceptedInputThatThisGatewayHasMissed` now shows that.
+
 **Cost.** One hash per input at the client and at each gateway, 8 bytes per logged input, and up to 24 MiB per gateway for sessions without hashes. If such a session skips a tick, its command can
 take until the end of the input wait.
 

@@ -11,6 +11,9 @@ If they differ again, the component fails, and no longer a consumer with three r
 and another gateway may hold only the other copy. Agreement among the gateways would add a round to every cycle, and still choose the wrong copy half of the time. So commands
 can be wrong or differ until the fence, a fraction of a second later. Three replicas prevent that.
 
+**Failed attempt.** With a quorum of two out of two, the wrong command of the test below was not delivered. But a crash of either replica then missed 41 to 43 cycles in three simulated runs, until the managers had lowered the quorum,
+where it misses none today. Two replicas exist to mask a crash, so that was undone. `plan` warns of what they give up.
+
 **Cost.** The region is late while it recomputes. A nondeterministic component with two replicas now fails, as one with three does.
 
 **Tests.** The two `twoReplicas` methods of `DeliveredResultTest`. `WrongReplicaTest.aWrongReplicaOfTwoDeliversNoWrongCommand` shows the rest, and is expected to fail.

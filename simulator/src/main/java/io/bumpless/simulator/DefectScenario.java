@@ -50,6 +50,7 @@ final class DefectScenario {
   }
 
   private final Testbed testbed;
+  private final Disturbance disturbance;
   private final RandomGenerator random;
   private final FaultInjector faults;
   private final HistoryChecker checker;
@@ -59,8 +60,9 @@ final class DefectScenario {
   private final Remedy remedy;
   private int changeCount;
 
-  DefectScenario(Testbed testbed) {
+  DefectScenario(Testbed testbed, Disturbance disturbance) {
     this.testbed = testbed;
+    this.disturbance = disturbance;
     random = testbed.simulation.splitRandom();
     faults = new FaultInjector(testbed.simulation, testbed.cluster, testbed.log);
     checker = new HistoryChecker(testbed);
@@ -82,8 +84,11 @@ final class DefectScenario {
     long defectTick = testbed.getCurrentTick() + DEFECT_DELAY_TICKS;
     ChangeStatus upgrade = applyNetwork(createNetwork(2, defect, defectTick)).status();
     testbed.waitUntil(() -> testbed.getCurrentTick() >= defectTick, () -> "time has stopped");
+    Runnable stopDisturbance =
+        disturbance.startOn(testbed.simulation, testbed.cluster.getTopology());
     runWithDefect();
     Activation repair = applyRemedy(initial.network(), upgrade);
+    stopDisturbance.run();
     testbed.waitUntil(() -> faults.isHealedFor(Duration.ZERO), () -> "a fault has not ended");
     testbed.simulation.runFor(RECOVERY_TIME);
     long recoveredTick = testbed.getCurrentTick();
@@ -97,8 +102,8 @@ final class DefectScenario {
             initial, new Activation(createNetwork(2, visibleDefect, defectTick), upgrade), repair));
     testbed.checkDeadlines(
         result ->
-            !result.substation().startsWith(REGION)
-                || defect == Defect.THROW
+            (disturbance.equals(Disturbance.NONE)
+                    && (!result.substation().startsWith(REGION) || defect == Defect.THROW))
                 || result.tick() >= recoveredTick);
     testbed.log.incrementCounter("defect " + defect + " ended by " + remedy);
   }

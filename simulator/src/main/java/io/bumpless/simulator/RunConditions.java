@@ -9,10 +9,17 @@ record RunConditions(Timing timing, Disturbance disturbance) {
 
   /** Selects by the second digit from the right, because the last one selects the scenario. */
   static RunConditions selectBySeed(long seed) {
-    if (Scenario.selectBySeed(seed).hasFixedNetwork()) {
-      return DEFAULT;
-    }
-    return switch (Math.floorMod(seed / 10, 10)) {
+    RunConditions selected = selectByDigit(Math.floorMod(seed / 10, 10));
+    // These two scenarios have their own networks.
+    return switch (Scenario.selectBySeed(seed)) {
+      case OVERLOAD -> DEFAULT;
+      case DEFECTIVE_VERSION -> new RunConditions(DEFAULT.timing, selected.disturbance);
+      default -> selected;
+    };
+  }
+
+  private static RunConditions selectByDigit(int digit) {
+    return switch (digit) {
       case 4 -> new RunConditions(createTiming(10), Disturbance.NONE);
       case 5 -> new RunConditions(createTiming(60), Disturbance.NONE);
       case 6 -> new RunConditions(NetworkGenerator.TIMING, new Disturbance(1, 0));

@@ -45,11 +45,6 @@ enum Scenario {
     return BY_LAST_DIGIT.get(Math.floorMod(seed, BY_LAST_DIGIT.size()));
   }
 
-  /** Returns true if the scenario has its own network, and runs without a {@link Disturbance}. */
-  boolean hasFixedNetwork() {
-    return this == DEFECTIVE_VERSION || this == OVERLOAD;
-  }
-
   void runOn(Testbed testbed, Disturbance disturbance) {
     switch (this) {
       case NO_FAULT -> new FaultScenario(testbed, disturbance, 1).runWithoutFaults();
@@ -59,7 +54,7 @@ enum Scenario {
       case WRONG_MEMORY_AND_FAULTS ->
           new FaultScenario(testbed, disturbance, 3).runWrongMemory(true);
       case MULTIPLE_FAULTS -> new FaultScenario(testbed, disturbance, 1).runMultipleFaults();
-      case DEFECTIVE_VERSION -> new DefectScenario(testbed).run();
+      case DEFECTIVE_VERSION -> new DefectScenario(testbed, disturbance).run();
       case OVERLOAD -> new OverloadScenario(testbed).run();
     }
   }

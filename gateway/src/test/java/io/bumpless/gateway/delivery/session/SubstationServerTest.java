@@ -344,6 +344,15 @@ class SubstationServerTest {
   }
 
   @Test
+  void sessionWithoutHashesIsToldOfAnAcceptedInputThatThisGatewayHasMissed() {
+    byte[] sealed = HexFormat.of().parseHex("011bdf05a5");
+    long digest = CycleRecord.computeInputDigest(new CRC32(), sealed, 0, sealed.length);
+    sealedRecord.setAnswer(digest, new InputHasher().computeHash(sealed, 0, sealed.length));
+
+    assertThat(readAnswers("a")).hasSize(2).allMatch(record -> record.inputDigest() == digest);
+  }
+
+  @Test
   void resultThatCouldCollideWaitsForTheInputUntilTheInputWaitEnds() {
     byte[] sealed = HexFormat.of().parseHex("011bdf05a5");
     byte[] colliding = HexFormat.of().parseHex("02a18e0c3c");
