@@ -3,6 +3,7 @@ package io.bumpless.worker;
 import io.bumpless.protocol.WorkerAssignment;
 import io.bumpless.protocol.WorkerAssignment.ComponentPlan;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -28,7 +29,10 @@ final class Holdings {
   /** Those that are new or have another plan. */
   final IntArrayList changedIds = new IntArrayList();
 
-  /** Those of them that are in a dispute, or have been. */
+  /** The workers that hold one of those. */
+  final Set<String> changedHolders = new HashSet<>();
+
+  /** The changed components that are in a dispute, or have been. */
   final List<ComponentPlan> disputedPlans = new ArrayList<>();
 
   /** False if no component is added, changed or removed. */
@@ -47,6 +51,7 @@ final class Holdings {
         }
         holdingsByStream.put(plan.streamId(), new Holding(region.regionId(), plan));
         changedIds.addInt(plan.streamId());
+        changedHolders.addAll(plan.getHolders());
         if (isDisputed(plan) || (old != null && isDisputed(old.plan()))) {
           disputedPlans.add(plan);
         }

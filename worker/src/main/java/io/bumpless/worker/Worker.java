@@ -128,8 +128,8 @@ public final class Worker implements Role {
     scheduleCheck(DISK_CHECK_INTERVAL_NS, archiveRepair::retryPendingSources);
     scheduleCheck(ARCHIVE_CHECK_INTERVAL_NS, archiveRepair::startPeriodicPass);
     upgrade.detectEarlierRelease();
+    archiveRepair.loadMarker();
     assignments.load();
-    archiveRepair.start();
   }
 
   @Override
@@ -182,6 +182,9 @@ public final class Worker implements Role {
       case WorkerCommand.StopShadow stop -> shadows.stopRun(stop.id());
       case WorkerCommand.Poll poll -> {
         isPauseMasked = poll.isPauseMasked();
+        if (poll.isClusterNew()) {
+          archiveRepair.skipPendingSources();
+        }
         reporter.handlePoll(manager, poll);
       }
     }

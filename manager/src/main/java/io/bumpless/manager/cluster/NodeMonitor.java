@@ -5,6 +5,7 @@ import io.bumpless.manager.assignment.Delta;
 import io.bumpless.manager.health.ReportTotals;
 import io.bumpless.manager.state.DesiredState;
 import io.bumpless.model.NodeRole;
+import io.bumpless.model.Timing;
 import io.bumpless.model.Topology;
 import io.bumpless.protocol.AssignmentMessage;
 import io.bumpless.protocol.GatewayCommand;
@@ -81,13 +82,14 @@ public final class NodeMonitor {
   public void pollWorkers() {
     failures.recordOutages();
     boolean isPauseMasked = isFullyRedundant(NodeRole.WORKER);
+    boolean isClusterNew = layout != null && layout.getDesired().getTiming().equals(Timing.NONE);
     for (String worker : topology.getNames(NodeRole.WORKER)) {
       environment
           .transport()
           .send(
               worker,
               new WorkerCommand.Poll(
-                  getMonotonicNs(), isPauseMasked, statusDecoder.getStatusId(worker)));
+                  getMonotonicNs(), isPauseMasked, statusDecoder.getStatusId(worker), isClusterNew));
     }
   }
 

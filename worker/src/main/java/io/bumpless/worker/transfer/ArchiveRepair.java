@@ -10,6 +10,7 @@ import io.bumpless.runtime.StorageFile;
 import io.bumpless.worker.snapshot.CheckpointArchive;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -25,11 +26,13 @@ import org.slf4j.LoggerFactory;
  * the snapshots of this worker's components, and any other of which only one copy is known.
  *
  * <p>A source is pending until one pass has covered its whole archive. The managers do not let a
- * pending source stop.
+ * pending source stop. A cluster that has never had a network has no archives, so its first start
+ * does not connect every worker to every other.
  *
  * <p>Without a pending source, a periodic pass copies the snapshots of this worker's components
  * that only one worker has, such as those that were taken while this one was down. If this worker
- * knows that it has missed one, that pass runs at once, and the managers wait for it too.
+ * knows that it has missed one, that pass runs at once, and the managers wait for it too. It asks
+ * only the workers with which this process has shared a component.
  */
 public final class ArchiveRepair {
   private static final Logger LOGGER = LoggerFactory.getLogger(ArchiveRepair.class);
@@ -52,6 +55,9 @@ public final class ArchiveRepair {
   private final WriteThrottle throttle;
   private final Set<String> pendingSources = new TreeSet<>();
 
+  /** The current and former holders of this worker's components. */
+  private final Set<String> peers = new TreeSet<>();
+
   /** The workers that may have the only copy of a snapshot that this one has missed. */
   private final Set<String> uncheckedSources = new TreeSet<>();
 
@@ -72,7 +78,7 @@ public final class ArchiveRepair {
   /** The newest tick that any worker has listed. */
   private long newestTick;
 
-  /** The value of {@link #newestTick} after the last periodic pass that all workers answered. */
+  /** The value of {@link #newestTick} after the last periodic pass that all peers answered. */
   private long coveredTick;
 
   public ArchiveRepair(
@@ -87,19 +93,25 @@ public final class ArchiveRepair {
     throttle = new WriteThrottle(environment);
   }
 
-  /** Starts to copy, unless an earlier process has finished that. Blocks on storage. */
-  public void start() throws IOException {
+  /** Makes all workers pending, unless an earlier process has copied from them. Blocks on storage. */
+  public void loadMarker() throws IOException {
     if (environment.storage().list(MARKER_NAME).isEmpty()) {
       pendingSources.addAll(workers);
       pendingSources.remove(environment.nodeName());
     }
-    if (!pendingSources.isEmpty()) {
-      startPass();
+  }
+
+  /** Call it while the cluster has never had a network. */
+  public void skipPendingSources() {
+    if (!isPassRunning) {
+      removePendingSources(workers);
     }
   }
 
-  public void setAssignedStreams(Set<Integer> streamIds) {
+  /** {@code newHolders} are those of the components that the assignment adds or changes. */
+  public void setAssignedStreams(Set<Integer> streamIds, Set<String> newHolders) {
     assignedStreamIds = streamIds;
+    newHolders.stream().filter(workers::contains).forEach(peers::add);
   }
 
   public List<String> getPendingSources() {
@@ -116,6 +128,7 @@ public final class ArchiveRepair {
   /** Starts another pass if a pending source is reachable. */
   public void retryPendingSources() {
     if (!isPassRunning
+        && assignedStreamIds != null
         && (uncheckedSources.isEmpty() || environment.clock().getMonotonicNs() >= checkDueNs)
         && getPendingSources().stream().anyMatch(environment.transport()::probeNode)) {
       startPass();
@@ -132,7 +145,8 @@ public final class ArchiveRepair {
     isPassRunning = true;
     passStartNs = environment.clock().getMonotonicNs();
     cursor = null;
-    passWorkers.addAll(workers);
+    passWorkers.clear();
+    passWorkers.addAll(pendingSources.isEmpty() ? peers : workers);
     passWorkers.add(environment.nodeName());
     queryPages();
   }
@@ -165,8 +179,6 @@ public final class ArchiveRepair {
         findMissingImages(pagesByWorker, lastImage);
     if (missing.isEmpty()) {
       finishPage(lastImage);
-    } else if (assignedStreamIds == null) {
-      isPassRunning = false;
     } else {
       environment
           .scheduler()
@@ -218,9 +230,7 @@ public final class ArchiveRepair {
           && image.tick() >= getFirstPeriodicTick();
     }
     return !holders.contains(environment.nodeName())
-        && (holders.size() == 1
-            || assignedStreamIds == null
-            || assignedStreamIds.contains(image.streamId()));
+        && (holders.size() == 1 || requireNonNull(assignedStreamIds).contains(image.streamId()));
   }
 
   /** Copies the newest missing image that fits, and further ones of its holder, into one file. */
@@ -257,14 +267,17 @@ public final class ArchiveRepair {
   private void completePass() {
     isPassRunning = false;
     if (pendingSources.isEmpty()) {
-      coveredTick = passWorkers.containsAll(workers) ? newestTick : coveredTick;
+      coveredTick = passWorkers.containsAll(peers) ? newestTick : coveredTick;
       if (passStartNs >= checkDueNs) {
         uncheckedSources.removeAll(passWorkers);
       }
       return;
     }
-    pendingSources.removeAll(passWorkers);
-    if (pendingSources.isEmpty()) {
+    removePendingSources(passWorkers);
+  }
+
+  private void removePendingSources(Collection<String> sources) {
+    if (pendingSources.removeAll(sources) && pendingSources.isEmpty()) {
       environment.scheduler().execute(Scheduler.Lane.DISK, this::writeMarker, () -> {});
     }
   }
