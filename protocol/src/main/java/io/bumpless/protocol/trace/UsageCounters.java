@@ -6,7 +6,7 @@ package io.bumpless.protocol.trace;
  *
  * @param systemMs the process's time in the kernel, which is mostly sending and receiving
  * @param sendCount the process's writes to sockets of the cluster's own protocol
- * @param packetCount packets that the machine has sent, except on loopback
+ * @param packetCount packets that the machine has sent on its busiest interface but loopback
  */
 public record UsageCounters(
     long unixUs,

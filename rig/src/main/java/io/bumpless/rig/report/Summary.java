@@ -64,6 +64,7 @@ public record Summary(String outcome, List<String> problems, List<Figure> figure
           case PASS -> "PASS";
           case TOO_SLOW -> "SAFE BUT TOO SLOW";
           case VIOLATION -> "SAFETY VIOLATION";
+          case INCOMPLETE -> "INCOMPLETE RUN";
           case NETWORK_REFUSED -> "INITIAL NETWORK REFUSED";
         };
     return new Summary(outcome, problems, createFigures(verdict), rows);

@@ -29,7 +29,7 @@ final class NodeUsage {
     DISK("Its machine waits for the disk", "%.1f%%"),
     STOLEN("Its machine's time is stolen", "%.1f%%"),
     SENDS("Socket writes per second", "%.0f"),
-    PACKETS("Its machine's packets per second, without loopback", "%.0f"),
+    PACKETS("Its machine's packets per second, on its busiest interface", "%.0f"),
     SENDS_PER_SEAL("Socket writes per group and tick", "%.1f"),
     PACKETS_PER_SEAL("Its machine's packets per group and tick", "%.1f");
 

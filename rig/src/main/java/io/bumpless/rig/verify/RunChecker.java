@@ -9,9 +9,16 @@ import io.bumpless.rig.scenario.Scenario;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 
 /** Checks that a run was the one that its scenario asks for: as long, and with every fault. */
 final class RunChecker {
+  private static final String SHORT_RUN = "short_run";
+  private static final String FAULT_NOT_INJECTED = "fault_not_injected";
+
+  /** The violations that say nothing against the cluster. */
+  static final Set<String> INCOMPLETE_RUN_KINDS = Set.of(SHORT_RUN, FAULT_NOT_INJECTED);
+
   private RunChecker() {}
 
   static void checkRun(Scenario scenario, History history, Violations violations) {
@@ -19,7 +26,7 @@ final class RunChecker {
     run.errors().forEach(error -> violations.report("run_error", error));
     long tickCount = run.lastTick() + 1 - run.measuredFromTick();
     if (tickCount < scenario.getTiming().countTicks(scenario.durationUs())) {
-      violations.report("short_run", "the run has " + tickCount + " measured ticks");
+      violations.report(SHORT_RUN, "the run has " + tickCount + " measured ticks");
     }
     List<FaultRecord> unmatched = new ArrayList<>(history.faults());
     // A fault of the leader matches any manager, so it must not take a named manager's record.
@@ -33,7 +40,7 @@ final class RunChecker {
               unmatched::remove,
               () ->
                   violations.report(
-                      "fault_not_injected", fault.effect().getName() + " of " + fault.nodes()));
+                      FAULT_NOT_INJECTED, fault.effect().getName() + " of " + fault.nodes()));
     }
   }
 

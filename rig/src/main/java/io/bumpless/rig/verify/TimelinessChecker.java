@@ -99,7 +99,11 @@ final class TimelinessChecker {
     double cpuSeconds =
         history.run().nodes().values().stream().mapToDouble(RunRecord.NodeUsage::cpuSeconds).sum();
     return new Verdict(
-        violations.isEmpty() ? timeliness : Verdict.Outcome.VIOLATION,
+        violations.isEmpty()
+            ? timeliness
+            : RunChecker.INCOMPLETE_RUN_KINDS.containsAll(violations.keySet())
+                ? Verdict.Outcome.INCOMPLETE
+                : Verdict.Outcome.VIOLATION,
         violations,
         failures,
         scenario.maxMissedPercent(),

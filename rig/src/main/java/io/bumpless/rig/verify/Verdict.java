@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The result of verifying a history.
  *
- * @param violations safety violations by kind
+ * @param violations the failed checks by kind, but for those of timeliness
  * @param overMissLimit the timeliness checks that failed
  * @param maxMissedPercent the scenario's limit for each window
  * @param cyclesPerCpuSecond measured cycles over the CPU time of all nodes; null if that is unknown
@@ -32,6 +32,8 @@ public record Verdict(
     /** Every safety check holds, but a timeliness check failed. */
     TOO_SLOW,
     VIOLATION,
+    /** No safety check failed, but the run was not the one that its scenario asks for. */
+    INCOMPLETE,
     /** The cluster did not accept the initial network, so no cycle ran. */
     NETWORK_REFUSED;
 

@@ -70,16 +70,31 @@ class VerifierTest {
     "changes.jsonl, (swap.*)applied(.*)50900000, $1refused$2null, unexpected_end_state",
     "changes.jsonl, (swap.*)applied, $1committed, unfinished_change",
     "changes.jsonl, .*swap.*, '', change_set",
-    "faults.jsonl, manager-1, worker-1, fault_not_injected",
-    "absent_links.csv, 1005, 1006, wrong_command",
-    "run.json, 1010, 1011, short_run"
+    "absent_links.csv, 1005, 1006, wrong_command"
   })
   void detectsCorruptedRecord(
       String fileName, String pattern, String replacement, String expectedKind) throws IOException {
-    Path file = directory.path().resolve(fileName);
-    Files.writeString(file, Files.readString(file).replaceAll(pattern, replacement));
+    replaceText(fileName, pattern, replacement);
 
     assertViolation(expectedKind);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "faults.jsonl, manager-1, worker-1, fault_not_injected",
+    "run.json, 1010, 1011, short_run"
+  })
+  void incompleteRunIsNoSafetyViolationAndHidesNone(
+      String fileName, String pattern, String replacement, String expectedKind) throws IOException {
+    replaceText(fileName, pattern, replacement);
+
+    Verdict verdict = verifyHistory();
+    assertThat(verdict.violations()).containsOnlyKeys(expectedKind);
+    assertThat(verdict.outcome()).isEqualTo(Verdict.Outcome.INCOMPLETE);
+    assertThat(verdict.outcome().isVerifiedSafe()).isFalse();
+
+    setCell(1015, "output_crc", "1");
+    assertViolation("wrong_command");
   }
 
   @Test
@@ -95,6 +110,11 @@ class VerifierTest {
     assertThat(verdict.measuredRun().missed()).isEqualTo(2);
     assertThat(verdict.insideChanges().maxConsecutiveMissed()).isEqualTo(2);
     assertThat(verdict.outsideChanges().missed()).isZero();
+  }
+
+  private void replaceText(String fileName, String pattern, String replacement) throws IOException {
+    Path file = directory.path().resolve(fileName);
+    Files.writeString(file, Files.readString(file).replaceAll(pattern, replacement));
   }
 
   private void setCell(long tick, String column, String value) throws IOException {

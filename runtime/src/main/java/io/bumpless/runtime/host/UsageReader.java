@@ -27,10 +27,11 @@ public final class UsageReader {
         readLines("/proc/stat").stream().filter(line -> line.startsWith("cpu")).toList();
     // user, nice, system, idle, iowait, irq, softirq, steal
     long[] cpu = parseFields(cores.isEmpty() ? "" : cores.getFirst(), 'u');
+    // A packet of a tunnel, bond or VLAN passes several interfaces, so a sum would count it again.
     long packetCount = 0;
     for (String line : readLines("/proc/net/dev")) {
       if (line.contains(":") && !line.strip().startsWith("lo:")) {
-        packetCount += parseFields(line, ':')[9];
+        packetCount = Math.max(packetCount, parseFields(line, ':')[9]);
       }
     }
     return new UsageCounters(
