@@ -13,9 +13,11 @@ public sealed interface WorkerCommand extends Message {
    * @param isPauseMasked false while any worker is down or recovering
    * @param knownStatusId that of the sender's newest status of this worker, on which a {@link
    *     WorkerReport.StatusDelta} may build
-   * @param isClusterNew true if the cluster has never had a network, so that no worker has a snapshot
+   * @param isClusterNew true if the cluster has never had a network, so that no worker has a
+   *     snapshot
    */
-  record Poll(long sequence, boolean isPauseMasked, long knownStatusId, boolean isClusterNew) implements WorkerCommand {
+  record Poll(long sequence, boolean isPauseMasked, long knownStatusId, boolean isClusterNew)
+      implements WorkerCommand {
     public static final long NO_STATUS_ID = 0;
 
     /** Asks for a complete status. */

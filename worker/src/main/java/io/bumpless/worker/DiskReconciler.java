@@ -79,7 +79,8 @@ final class DiskReconciler {
     if (newHoldings.hasChanges) {
       cutTicksByStream.keySet().retainAll(newHoldings.holdingsByStream.keySet());
       store.retainComponents(newHoldings.holdingsByStream::containsKey);
-      archiveRepair.setAssignedStreams(newHoldings.holdingsByStream.keySet(), newHoldings.changedHolders);
+      archiveRepair.setAssignedStreams(
+          newHoldings.holdingsByStream.keySet(), newHoldings.changedHolders);
     }
     scheduleChecks(newHoldings.changedIds);
   }

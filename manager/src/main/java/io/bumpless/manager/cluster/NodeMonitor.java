@@ -89,7 +89,10 @@ public final class NodeMonitor {
           .send(
               worker,
               new WorkerCommand.Poll(
-                  getMonotonicNs(), isPauseMasked, statusDecoder.getStatusId(worker), isClusterNew));
+                  getMonotonicNs(),
+                  isPauseMasked,
+                  statusDecoder.getStatusId(worker),
+                  isClusterNew));
     }
   }
 

@@ -93,7 +93,9 @@ public final class ArchiveRepair {
     throttle = new WriteThrottle(environment);
   }
 
-  /** Makes all workers pending, unless an earlier process has copied from them. Blocks on storage. */
+  /**
+   * Makes all workers pending, unless an earlier process has copied from them. Blocks on storage.
+   */
   public void loadMarker() throws IOException {
     if (environment.storage().list(MARKER_NAME).isEmpty()) {
       pendingSources.addAll(workers);
