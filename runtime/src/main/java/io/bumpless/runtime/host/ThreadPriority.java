@@ -26,7 +26,14 @@ public enum ThreadPriority {
    */
   public static final String REAL_TIME_PROPERTY = "bumpless.realTime";
 
-  static final boolean IS_REAL_TIME_ENABLED = Boolean.getBoolean(REAL_TIME_PROPERTY);
+  /**
+   * On a single core, nice values suffice. A real-time thread there would starve the machine's
+   * network threads, and spin for a second whenever the JVM makes it wait for a preempted thread.
+   */
+  private static final boolean HAS_SEVERAL_CORES = Runtime.getRuntime().availableProcessors() > 1;
+
+  static final boolean IS_REAL_TIME_ENABLED =
+      HAS_SEVERAL_CORES && Boolean.getBoolean(REAL_TIME_PROPERTY);
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ThreadPriority.class);
   private static final long FOREGROUND_SLICE_NS = 4_000_000;
@@ -106,7 +113,7 @@ public enum ThreadPriority {
     if (niceness == 0) {
       return LinuxScheduler.setNormalPolicy(threadId, processNiceness, FOREGROUND_SLICE_NS);
     }
-    return IS_REAL_TIME_PERMITTED
+    return HAS_SEVERAL_CORES && IS_REAL_TIME_PERMITTED
         ? LinuxScheduler.setNormalPolicy(threadId, processNiceness + niceness, BACKGROUND_SLICE_NS)
         : LinuxScheduler.setNormalPolicy(
             threadId, processNiceness + fallbackNiceness, FALLBACK_BACKGROUND_SLICE_NS);
