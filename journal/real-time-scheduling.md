@@ -84,3 +84,23 @@ spinning in user mode while the client's loop waited on a futex, although they s
 One second is the period after which Linux lets other threads run beside a real-time one. So a real-time thread was waiting for a preempted thread inside the JVM. The likely
 one is a compiler thread that is replacing a method's code, because the rig used the optimizing compiler and the nodes, which never stalled, do not. No stack shows that.
 With the baseline compiler alone, 20 of 20 runs passed, and none had a spinning thread; two missed 63 and 64 of about 66,000 cycles. The rig now uses the optimizing compiler only above 16 cores.
+
+## One core
+
+On [499 machines](full-size-after-hedging.md), real-time scheduling hurt the workers that had one core in two ways:
+
+- In two runs, 13 and 16 times under load, a worker recorded nothing for 1, 2 or 4 s while it used its core. That is the spin of the previous section. No worker with two cores did so.
+- Those machines' network tunnel is a process, so a frame left only once the event loop slept. A hop between workers took 1.8 ms if the sender then had nothing to do, and 6.8 ms if it went on with 4.8 ms of steps. On two cores it took 2.2 ms.
+
+A process with one core now uses nice values. Four runs of 40 s with three swaps, on 37 machines of which 21 are such workers, in the order real-time, nice, nice, real-time:
+
+| | real-time | nice values |
+| --- | --- | --- |
+| Spins | 0; 2 | 0; 0 |
+| Cycle p50, ms | 48.0; 50.1 | 46.9; 49.1 |
+| Cycle p99, ms | 59.4; 71.4 | 58.1; 65.0 |
+| Longest safepoint of a worker, ms | 44; 47 | 16; 19 |
+| Missed of 16,000, all in one tick that a load generator sent late | 0; 7 | 7; 0 |
+| Swaps, s | 0.9 to 1.2 | 0.9 to 1.4 |
+
+The latencies differ less than the runs do. The hops could not be compared, because in this network the workers that send between steps have two cores.

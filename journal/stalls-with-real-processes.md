@@ -44,4 +44,16 @@ The guess was the stall of a real-time thread beside the optimizing compiler ([t
 | 3 | Both | 6.3% | 944 | 290 | 14%; 277 ms |
 
 The bursts do not need that compiler, and the rig sent no input later than 11 ms. Every missed cycle had a late command, so the cycles without one did not recur. For each seed, the run with more steal missed more.
-The traces point at the gateways' fsyncs, which share one disk here, but they cannot tell a slow disk from a process that is stopped during the call. The next experiment is to time fsyncs from a process that does not stall.
+The traces point at the gateways' fsyncs, which share one disk here, but they cannot tell a slow disk from a process that is stopped during the call.
+
+## Is it the disk?
+
+The commit "Describe sliced reconciliation and the commit rule" ran beside probes that were never stopped: one that syncs 4 KiB every 20 ms, and a timer on each core.
+
+| seed | data directories | steal | missed | p99.9, ms | probes over 25 ms: fsyncs; timers |
+| --- | --- | --- | --- | --- | --- |
+| 1 | Disk | 0.8% | 0 | 65 | 0; 0 |
+| 1 | Memory | 0.1% | 0 | 63 | 0; 0 |
+| 3 | Disk | 0.2% | 0 | 68 | 1; 0 |
+
+All three passed. So the stopped processes and the cluster's own writes do not stall the disk, and fsyncs cost the median cycle about 1 ms. The bursts did not recur on this quiet host, so their cause is not isolated: it may be the host, or something that the newer code has cured.

@@ -87,6 +87,9 @@ final class ScenarioRun {
       return createHistory(new LoadPeriod(tick, tick, tick - 1), List.of(), List.of());
     }
     substations.awaitLocations(roster.getSubstations());
+    // Each young collection of the run would otherwise copy the scenario, and delay a tick's
+    // inputs.
+    System.gc();
     LoadPeriod period = LoadPeriod.startAt(chooseFirstTick(activationTick), scenario);
     AbsentLinkCollector absentLinks =
         new AbsentLinkCollector(substations::readAbsentLinks, activationTick);
