@@ -198,18 +198,6 @@ class ConcurrentChangesTest {
   }
 
   @Test
-  void committedChangeStopsCutsOnlyInItsScope() {
-    cluster.gateways.forEach(gateway -> gateway.activates = false);
-    cluster.submitEdit("stalled", false, network -> network.getComponent("filter-0").version = "2");
-    cluster.awaitState("stalled", ChangeState.COMMITTED);
-
-    long tick = cluster.takeCheckpoint();
-
-    assertThat(cluster.getComponent("filter-0").cutTick()).isZero();
-    assertThat(cluster.getComponent("filter-1").cutTick()).isEqualTo(tick);
-  }
-
-  @Test
   void automaticGroupNameDiffersFromThoseOfHeldChanges() {
     holdGroupWithSuffixedName();
 

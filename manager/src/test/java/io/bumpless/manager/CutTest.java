@@ -2,9 +2,14 @@ package io.bumpless.manager;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bumpless.manager.state.ComponentTrust;
+import io.bumpless.manager.state.LogEntry;
+import io.bumpless.manager.state.VersionedCodec;
 import io.bumpless.protocol.GatewayAssignment;
 import io.bumpless.protocol.StreamRoute;
 import io.bumpless.protocol.WorkerAssignment;
+import io.bumpless.protocol.api.ChangeState;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -28,6 +33,101 @@ class CutTest {
     assertThat(cluster.gateways.getFirst().assignment.groups())
         .extracting(GatewayAssignment.GroupPlan::cutTick)
         .containsExactly(tick);
+  }
+
+  @Test
+  void completesWhileAChangeIsCommitted() {
+    long tick = cluster.getTick();
+    cluster.gateways.forEach(gateway -> gateway.activates = false);
+    cluster.network.getComponent("filter-0").version = "2";
+    cluster.submitChange("swap");
+    cluster.awaitState("swap", ChangeState.COMMITTED);
+
+    cluster.workers.forEach(worker -> worker.checkpointTick = tick);
+    cluster.runSeconds(7);
+
+    assertThat(cluster.getComponent("filter-0").cutTick()).isEqualTo(tick);
+  }
+
+  @Test
+  void staysBeforeAnActivationThatIsNotLogged() {
+    long tickBefore = cluster.takeCheckpoint();
+    cluster.log.isLost = entry -> entry instanceof LogEntry.Apply;
+    cluster.network.getComponent("filter-0").version = "2";
+    cluster.submitChange("swap");
+    cluster.awaitState("swap", ChangeState.COMMITTED);
+    cluster.runSeconds(1);
+
+    long tickAfter = cluster.takeCheckpoint();
+
+    assertThat(cluster.getComponent("filter-0").cutTick()).isEqualTo(tickBefore);
+    assertThat(cluster.getComponent("filter-1").cutTick()).isEqualTo(tickAfter);
+  }
+
+  @Test
+  void survivesAChangeBetweenItsPlanningAndItsEntry() {
+    LogEntry.Maintain cut = interceptCut();
+    cluster.network.getComponent("filter-0").nodes = List.of("worker-2", "worker-3");
+    cluster.applyChange("move");
+
+    proposeLate(cut);
+
+    assertThat(cluster.getComponent("filter-0").cutTick()).isEqualTo(cut.cuts().getFirst().tick());
+    assertThat(cluster.getComponent("filter-0").hosting().targets())
+        .containsExactly("worker-2", "worker-3");
+  }
+
+  @Test
+  void isDiscardedAfterAResolution() {
+    LogEntry.Maintain cut = interceptCut();
+    cluster.logTrust("filter-0", ComponentTrust.INITIAL);
+
+    proposeLate(cut);
+
+    assertThat(cluster.getComponent("filter-0").cutTick()).isZero();
+  }
+
+  @Test
+  void changesSlowDownUntilACutRetiresTheirEpochs() {
+    for (int index = 0; index < 256; index++) {
+      assertThat(measureSwapMs(index)).isLessThan(1_000);
+    }
+    assertThat(measureSwapMs(256)).isBetween(5_000L, 7_000L);
+
+    // The cut needs the restore point of the last swap.
+    cluster.runSeconds(2);
+    cluster.takeCheckpoint();
+
+    assertThat(cluster.getComponent("filter-0").revisions()).hasSize(1);
+    assertThat(measureSwapMs(257)).isLessThan(1_000);
+  }
+
+  private long measureSwapMs(int index) {
+    long startUs = cluster.simulation.getUnixUs();
+    cluster.network.getComponent("filter-0").version = "version-" + index;
+    cluster.applyChange("swap-" + index);
+    return (cluster.simulation.getUnixUs() - startUs) / 1_000;
+  }
+
+  /** Returns the first proposal of a cut. It and all later maintenance are lost. */
+  private LogEntry.Maintain interceptCut() {
+    List<LogEntry.Maintain> proposals = new ArrayList<>();
+    cluster.log.isLost =
+        entry -> entry instanceof LogEntry.Maintain maintain && proposals.add(maintain);
+    cluster.takeCheckpoint();
+    return proposals.stream()
+        .filter(maintain -> !maintain.cuts().isEmpty())
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private void proposeLate(LogEntry.Maintain maintain) {
+    cluster.log.isLost =
+        entry ->
+            entry instanceof LogEntry.Maintain other
+                && other.baseVersion() != maintain.baseVersion();
+    cluster.log.propose(VersionedCodec.ENTRY.encode(maintain));
+    cluster.runSeconds(1);
   }
 
   @Test

@@ -196,9 +196,10 @@ public record WorkerAssignment(
       long epoch, int streamId, Map<Integer, Integer> producerIdsByInput, boolean sharesOutputs) {}
 
   /**
-   * An epoch of the region that is not activated yet.
+   * An epoch of the region that is not activated yet, and for which this worker rehearses or
+   * switches something.
    *
-   * @param groupIds the input groups that can tell its activation tick, each as a stream of its own
+   * @param groupIds input groups that can tell its activation tick, each as a stream of its own
    *     identifier
    * @param rehearsedStreamIds the new and changed components, the unchanged ones between them, and
    *     their direct consumers

@@ -19,6 +19,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -48,7 +49,7 @@ public final class AssignmentBuilder {
 
   /** Takes the next layout, and returns the difference for each node that has one. */
   public Map<String, Delta> applyLayout(Layout layout) {
-    Set<Integer> streamIds = findEditedStreamIds(layout);
+    Set<Integer> streamIds = updateCuts(layout);
     updateRegions(layout, streamIds);
     streamIds.forEach(streamId -> fragments.updateComponent(streamId, layout.getRegionMap()));
     for (int streamId : List.copyOf(streamIds)) {
@@ -88,21 +89,44 @@ public final class AssignmentBuilder {
         .toList();
   }
 
-  private Set<Integer> findEditedStreamIds(Layout layout) {
-    Set<Integer> streamIds = new TreeSet<>();
+  /** Takes the new cuts, and returns the components of which more than that has changed. */
+  private Set<Integer> updateCuts(Layout layout) {
+    Set<Integer> streamIds =
+        new TreeSet<>(layout.getSavedStates().findChangedOrigins(previous.getSavedStates()));
+    Deployment before = previous.getOverlap();
     for (int streamId :
-        IdMap.findChangedIds(
-            previous.getOverlap().components(), layout.getOverlap().components())) {
-      streamIds.add(streamId);
+        IdMap.findChangedIds(before.components(), layout.getOverlap().components())) {
+      DeployedComponent component = layout.getOverlap().components().get(streamId);
+      if (component != null && hasOnlyNewCut(component, before.components().get(streamId))) {
+        workers.updateCut(layout, component);
+      } else {
+        streamIds.add(streamId);
+      }
     }
-    for (int streamId :
-        IdMap.findChangedIds(
-            previous.getDesired().deployment().components(),
-            layout.getDesired().deployment().components())) {
-      streamIds.add(streamId);
+    Deployment appliedBefore = previous.getDesired().deployment();
+    Deployment applied = layout.getDesired().deployment();
+    for (int streamId : IdMap.findChangedIds(appliedBefore.components(), applied.components())) {
+      if (!Objects.equals(
+          WorkerEntries.findArchiveSource(appliedBefore, streamId),
+          WorkerEntries.findArchiveSource(applied, streamId))) {
+        streamIds.add(streamId);
+      }
     }
-    streamIds.addAll(layout.getSavedStates().findChangedOrigins(previous.getSavedStates()));
     return streamIds;
+  }
+
+  /** That holds for all components in steady state, so it saves most of the work. */
+  private boolean hasOnlyNewCut(DeployedComponent component, @Nullable DeployedComponent old) {
+    return old != null
+        && old.revisions().size() == 1
+        && previous.getOverlap().getActivationTick(old.revisions().getFirst().epoch())
+            <= old.cutTick()
+        && old.cutTick() <= component.cutTick()
+        && Objects.equals(old.revisions(), component.revisions())
+        && Objects.equals(old.hosting(), component.hosting())
+        && old.trust().differsOnlyInCut(component.trust())
+        && !old.hasSelectedCut()
+        && !component.hasSelectedCut();
   }
 
   /** Adds to {@code streamIds} the components whose entries change with their region. */
@@ -125,10 +149,10 @@ public final class AssignmentBuilder {
               region, (old != null && keepsPipelines) ? old.isPipelined() : region.isPipelined());
       summariesByRegion.put(region.getId(), summary);
       workers.updateRegion(layout, summary);
-      if (old == null || !summary.keepsComponentEntries(old)) {
+      if (old == null || summary.isPipelined() != old.isPipelined()) {
         region.components().forEach(component -> streamIds.add(component.streamId()));
-      } else if (isRegrouped) {
-        addJoinedComponents(region, streamIds);
+      } else if (isRegrouped || summary.cutTick() != old.cutTick()) {
+        addJoinedAndResolvedComponents(region, isRegrouped, streamIds);
       }
     }
     removed.keySet().forEach(workers::removeRegion);
@@ -147,10 +171,14 @@ public final class AssignmentBuilder {
     return regionIds;
   }
 
-  private void addJoinedComponents(Region region, Set<Integer> streamIds) {
+  /** Whether the inputs of a resolved component are exported depends on its region's cut. */
+  private void addJoinedAndResolvedComponents(
+      Region region, boolean isRegrouped, Set<Integer> streamIds) {
     for (DeployedComponent component : region.components()) {
-      Region before = previous.findRegion(component.streamId());
-      if (before == null || before.getId() != region.getId()) {
+      Region before = isRegrouped ? previous.findRegion(component.streamId()) : region;
+      if (before == null
+          || before.getId() != region.getId()
+          || component.trust().disputes().firstCutTick() != 0) {
         streamIds.add(component.streamId());
       }
     }
@@ -169,8 +197,8 @@ public final class AssignmentBuilder {
 
   /** Adds to {@code streamIds} the components that the group starts or ceases to read. */
   private void updateGroup(int groupId, @Nullable GroupPlan group, Set<Integer> streamIds) {
-    gateways.updatePlan(groupId, group);
     GroupPlan old = previous.getOverlap().groups().get(groupId);
+    gateways.updatePlan(groupId, old, group);
     if (old != null
         && group != null
         && old.gateways().equals(group.gateways())

@@ -1,5 +1,7 @@
 package io.bumpless.manager.assignment;
 
+import static java.util.Objects.requireNonNull;
+
 import io.bumpless.protocol.Codec;
 import io.bumpless.protocol.assignment.AssignmentEdits;
 import io.bumpless.protocol.assignment.AssignmentEntry;
@@ -115,6 +117,12 @@ final class EntryTable {
       changeSubscriptions(old.nodes(), skipKeys(contribution.keys(), sameCount), 1);
       changeSubscriptions(old.nodes(), skipKeys(old.keys(), sameCount), -1);
     }
+  }
+
+  /** Replaces the provided entry that has the same key. Its owner and its nodes stay. */
+  void replaceEntry(AssignmentEntry entry) {
+    EntryKey key = entry.getKey();
+    setValue(key, requireNonNull(slots.get(key)), Value.create(entry));
   }
 
   /** Replaces the entries that only {@code node} has. No owner may provide one of their keys. */
@@ -272,10 +280,10 @@ final class EntryTable {
     return value == null ? 0 : value.hash();
   }
 
-  private static int countCommonPrefix(List<EntryKey> first, List<EntryKey> second) {
+  static <T> int countCommonPrefix(List<T> first, List<T> second) {
     int count = 0;
     while (count < Math.min(first.size(), second.size())
-        && first.get(count).equals(second.get(count))) {
+        && Objects.equals(first.get(count), second.get(count))) {
       count++;
     }
     return count;

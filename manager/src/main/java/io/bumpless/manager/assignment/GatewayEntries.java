@@ -43,14 +43,24 @@ final class GatewayEntries {
     return table.hasSubscribers(Kind.ROUTE.createKey(streamId));
   }
 
-  /** Takes the newest plan of a group, or null if it is gone. */
-  void updatePlan(int groupId, @Nullable GroupPlan group) {
+  /** Takes the previous and the newest plan of a group. Null stands for its absence. */
+  void updatePlan(int groupId, @Nullable GroupPlan old, @Nullable GroupPlan group) {
     table.setContribution(
         Kind.GROUP.createKey(groupId),
         group == null
             ? Contribution.NONE
             : Contribution.createFor(
-                group.gateways(), GatewayAssembler.splitGroup(group), List.of()));
+                group.gateways(), GatewayAssembler.createGroupEntries(group), List.of()));
+    int sameCount = old == null || group == null ? 0 : countSameRevisions(old, group);
+    for (int index = sameCount; old != null && index < old.revisions().size(); index++) {
+      table.setContribution(
+          GatewayAssembler.createRevisionEntry(old, index).getKey(), Contribution.NONE);
+    }
+    for (int index = sameCount; group != null && index < group.revisions().size(); index++) {
+      AssignmentEntry entry = GatewayAssembler.createRevisionEntry(group, index);
+      table.setContribution(
+          entry.getKey(), Contribution.createFor(group.gateways(), List.of(entry), List.of()));
+    }
     table.setContribution(
         Kind.LOCATION.createKey(groupId),
         group == null
@@ -117,6 +127,13 @@ final class GatewayEntries {
                       .filter(group -> group.gateways().contains(gateway))
                       .toList())));
     }
+  }
+
+  /** Returns the count of the first revisions whose entries and gateways stay. */
+  private static int countSameRevisions(GroupPlan old, GroupPlan group) {
+    return old.gateways().equals(group.gateways())
+        ? EntryTable.countCommonPrefix(old.revisions(), group.revisions())
+        : 0;
   }
 
   /** Lists the substations of the running revision and of the prepared ones. */

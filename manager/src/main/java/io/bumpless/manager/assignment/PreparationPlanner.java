@@ -16,8 +16,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
-/** Plans what each worker does for the transitions that are in flight. */
+/**
+ * Plans what each worker does for the transitions that are in flight. A worker that neither
+ * rehearses nor switches anything takes no part: it learns only that the epoch exists.
+ */
 final class PreparationPlanner {
   /** The entries that only one worker has, and the shared ones that those name. */
   record Part(List<AssignmentEntry> entries, List<EntryKey> keys) {
@@ -71,20 +75,57 @@ final class PreparationPlanner {
     Map<String, List<Integer>> rehearsedIdsByWorker = groupByReader(rehearsedIds);
     Map<String, List<Integer>> downstreamIdsByWorker =
         groupByReader(transition.findDownstreamIds(overlap, Set.copyOf(rehearsedIds)));
-    for (String worker : table.listSubscribers(Kind.REGION.createKey(region.getId()))) {
-      Part part = getPart(worker);
-      part.entries()
-          .add(
-              new AssignmentEntry.PreparationEntry(
-                  region.getId(),
-                  new Preparation(
-                      epoch,
-                      groupIds,
-                      rehearsedIdsByWorker.getOrDefault(worker, List.of()),
-                      downstreamIdsByWorker.getOrDefault(worker, List.of()))));
-      part.keys().add(Kind.EPOCH.createKey(0, epoch));
-      groupIds.forEach(groupId -> part.keys().add(Kind.ROUTE.createKey(groupId)));
+    Map<String, Set<Integer>> groupIdsByWorker =
+        chooseGroups(transition, region, groupIds, rehearsedIdsByWorker);
+    groupIdsByWorker.forEach(
+        (worker, watchedIds) -> {
+          Part part = getPart(worker);
+          part.entries()
+              .add(
+                  new AssignmentEntry.PreparationEntry(
+                      region.getId(),
+                      new Preparation(
+                          epoch,
+                          List.copyOf(watchedIds),
+                          rehearsedIdsByWorker.getOrDefault(worker, List.of()),
+                          downstreamIdsByWorker.getOrDefault(worker, List.of()))));
+          part.keys().add(Kind.EPOCH.createKey(0, epoch));
+          watchedIds.forEach(groupId -> part.keys().add(Kind.ROUTE.createKey(groupId)));
+        });
+  }
+
+  /**
+   * Returns the groups from which each worker that takes part learns the activation tick. One group
+   * upstream of each revision suffices, because that revision steps no tick without it.
+   */
+  private Map<String, Set<Integer>> chooseGroups(
+      Transition transition,
+      Region region,
+      List<Integer> groupIds,
+      Map<String, List<Integer>> rehearsedIdsByWorker) {
+    long epoch = transition.epoch();
+    UpstreamGroups upstream = new UpstreamGroups(overlap, region, groupIds);
+    Map<String, Set<Integer>> groupIdsByWorker = new HashMap<>();
+    for (Transition.Edit edit : transition.edits()) {
+      if (edit.revision() != null && regions.getRegion(edit.streamId()).getId() == region.getId()) {
+        for (String worker : overlap.getComponent(edit.streamId()).hosting().getHolders()) {
+          Set<Integer> chosenIds = groupIdsByWorker.computeIfAbsent(worker, _ -> new TreeSet<>());
+          chosenIds.addAll(upstream.findGroupIds(edit.streamId(), epoch - 1));
+          chosenIds.addAll(upstream.findGroupIds(edit.streamId(), epoch));
+        }
+      }
     }
+    // An edit elsewhere can end a fragment too, by postponing a step or splitting the region.
+    for (String worker : table.listSubscribers(Kind.EPOCH.createKey(0, epoch))) {
+      if (table.isSubscribed(worker, Kind.REGION.createKey(region.getId()))) {
+        groupIdsByWorker.computeIfAbsent(worker, _ -> new TreeSet<>(groupIds));
+      }
+    }
+    rehearsedIdsByWorker.forEach(
+        (worker, streamIds) ->
+            groupIdsByWorker.computeIfAbsent(
+                worker, _ -> new TreeSet<>(upstream.findGroupIds(streamIds.getFirst(), epoch))));
+    return groupIdsByWorker;
   }
 
   /** Returns for each worker those of {@code streamIds} that it holds or reads. */

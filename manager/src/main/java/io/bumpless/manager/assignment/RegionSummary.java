@@ -28,9 +28,4 @@ record RegionSummary(
     }
     return new RegionSummary(region, isPipelined, region.getCutTick(), comparedTick, latestEpoch);
   }
-
-  /** Returns true if the entries of unedited components are the same as under {@code other}. */
-  boolean keepsComponentEntries(RegionSummary other) {
-    return isPipelined == other.isPipelined && cutTick == other.cutTick;
-  }
 }

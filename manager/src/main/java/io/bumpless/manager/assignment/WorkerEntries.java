@@ -4,6 +4,7 @@ import io.bumpless.manager.assignment.EntryTable.Contribution;
 import io.bumpless.manager.cluster.Layout;
 import io.bumpless.manager.dispute.Dispute;
 import io.bumpless.manager.state.DeployedComponent;
+import io.bumpless.manager.state.Deployment;
 import io.bumpless.manager.state.Hosting;
 import io.bumpless.protocol.GatewayAssignment.GroupPlan;
 import io.bumpless.protocol.StreamRoute;
@@ -53,7 +54,7 @@ final class WorkerEntries {
             streamId,
             hosting.hosts(),
             hosting.archives(),
-            findArchiveSource(layout, streamId),
+            findArchiveSource(layout.getDesired().deployment(), streamId),
             isExported,
             component.revisions(),
             /* cutTick= */ 0,
@@ -74,10 +75,13 @@ final class WorkerEntries {
             hosting.getHolders(),
             List.of(
                 new AssignmentEntry.ComponentEntry(regionId, plan),
-                new AssignmentEntry.CutEntry(
-                    streamId, component.cutTick(), layout.findBaseImage(component)),
+                createCutEntry(layout, component),
                 new RouteEntry(streamId, route)),
             keys));
+  }
+
+  void updateCut(Layout layout, DeployedComponent component) {
+    table.replaceEntry(createCutEntry(layout, component));
   }
 
   void removeComponent(int streamId) {
@@ -164,9 +168,14 @@ final class WorkerEntries {
     }
   }
 
+  private static AssignmentEntry createCutEntry(Layout layout, DeployedComponent component) {
+    return new AssignmentEntry.CutEntry(
+        component.streamId(), component.cutTick(), layout.findBaseImage(component));
+  }
+
   /** Returns the host of a component that has one, without those that a change adds. */
-  private static @Nullable String findArchiveSource(Layout layout, int streamId) {
-    DeployedComponent applied = layout.getDesired().deployment().components().get(streamId);
+  static @Nullable String findArchiveSource(Deployment deployment, int streamId) {
+    DeployedComponent applied = deployment.components().get(streamId);
     return applied != null && applied.hosting().hosts().size() == 1
         ? applied.hosting().hosts().getFirst()
         : null;

@@ -166,6 +166,18 @@ final class PlanningDriver extends ChangeDriver {
         checkTimeout(plan.transition(), waitReason.get());
         return;
       }
+      Optional<String> delay =
+          EpochThrottle.describeDelay(
+              change,
+              plan.transition(),
+              context.getState().getDesired().deployment(),
+              getMonotonicNs() - stateStartNs);
+      if (delay.isPresent()) {
+        planningStep = PlanningStep.INSPECTED;
+        pause(PROPOSAL_RETRY_NS);
+        context.waitReasonsByQueuedChange().put(change.getId(), delay.get());
+        return;
+      }
       if (!plan.earlyMoves().isEmpty()) {
         planningStep = PlanningStep.MOVING;
         planWithMoves = plan;

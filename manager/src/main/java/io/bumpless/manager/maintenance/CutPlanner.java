@@ -1,5 +1,7 @@
 package io.bumpless.manager.maintenance;
 
+import static java.util.Objects.requireNonNull;
+
 import io.bumpless.manager.cluster.Layout;
 import io.bumpless.manager.cluster.Observation;
 import io.bumpless.manager.state.DeployedComponent;
@@ -9,6 +11,7 @@ import io.bumpless.manager.state.LogEntry;
 import io.bumpless.manager.state.Region;
 import io.bumpless.manager.state.SavedStates;
 import io.bumpless.protocol.GatewayAssignment;
+import io.bumpless.protocol.GatewayReport;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -74,7 +77,29 @@ final class CutPlanner {
   }
 
   private long getResultTick(Region region) {
-    return region.groups().stream().mapToLong(evidence::getMajorityResultTick).min().orElse(0);
+    return region.groups().stream()
+        .mapToLong(
+            group -> Math.min(evidence.getMajorityResultTick(group), findLastAppliedTick(group)))
+        .min()
+        .orElse(0);
+  }
+
+  /**
+   * A committed change may have activated although the log lacks its tick. A member that reports no
+   * such epoch has no result of it either, and the others report that tick.
+   */
+  private long findLastAppliedTick(GatewayAssignment.GroupPlan group) {
+    long appliedEpoch = group.revisions().getLast().epoch().number();
+    int pendingCount =
+        requireNonNull(layout.getOverlap().groups().get(group.groupId())).revisions().size()
+            - group.revisions().size();
+    return observation.getMembers(group).values().stream()
+        .map(GatewayReport.GroupStatus::epoch)
+        .filter(epoch -> epoch.number() > appliedEpoch)
+        // Members report only their newest epoch.
+        .mapToLong(epoch -> pendingCount == 1 ? epoch.activationTick() - 1 : 0)
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   private static long getFirstActivationTick(Region region) {

@@ -48,7 +48,7 @@ public final class Maintainer {
   private boolean isRunning;
   private boolean hasDispute;
 
-  /** Cuts are recorded together, because each entry sends its nodes new assignments. */
+  /** Cuts are recorded together, because each entry costs every manager an fsync. */
   private long nextCutNs;
 
   private long lastVersion;
@@ -128,11 +128,15 @@ public final class Maintainer {
     List<LogEntry.Cut> cuts = new ArrayList<>();
     for (Region region : evidence.layout.getRegions()) {
       List<DeployedComponent> components = evidence.listApplied(region);
+      boolean keepsHosts =
+          hostings.isEmpty()
+              || components.stream()
+                  .noneMatch(component -> hostings.containsKey(component.streamId()));
       // A committed change may have started components whose activation tick is not in the log yet.
       boolean isStable =
-          region.groups().stream().noneMatch(group -> committedGroupIds.contains(group.groupId()))
-              && components.stream()
-                  .noneMatch(component -> hostings.containsKey(component.streamId()));
+          keepsHosts
+              && region.groups().stream()
+                  .noneMatch(group -> committedGroupIds.contains(group.groupId()));
       DisputeResolver disputes = new DisputeResolver(evidence, region, components, resolution);
       boolean isDisputed = disputes.isDisputed();
       if (isStable) {
@@ -145,7 +149,7 @@ public final class Maintainer {
           component -> confirmations.isConfirmed(evidence, region, component),
           resolution);
       components.forEach(component -> FormatOneCuts.recordDigest(evidence, component, resolution));
-      if (allowsCuts && isStable && !isDisputed) {
+      if (allowsCuts && keepsHosts && !isDisputed) {
         for (LogEntry.Cut cut : cutPlanner.findCuts(region)) {
           cuts.add(cut);
           cut.streamIds().stream()
@@ -160,8 +164,16 @@ public final class Maintainer {
     }
     List<SavedStates.Image> savedImages =
         new SavedStatePlanner(context.topology(), evidence).planImages();
+    Map<Integer, Hosting> replacedHostings = new TreeMap<>();
+    hostings
+        .keySet()
+        .forEach(
+            streamId ->
+                replacedHostings.put(
+                    streamId, desired.deployment().getComponent(streamId).hosting()));
     return new Round(
-        resolution, new LogEntry.Maintain(desired.version(), hostings, cuts, savedImages));
+        resolution,
+        new LogEntry.Maintain(desired.version(), hostings, cuts, savedImages, replacedHostings));
   }
 
   private void finishRound(Round round) {

@@ -32,6 +32,7 @@ public final class ClusterState {
    *
    * @param deletedImportIds the imports that are stored only because an unfinished change names
    *     them
+   * @param maintenanceVersion the last version that maintenance or a resolution has made
    */
   public record Snapshot(
       DesiredState desired,
@@ -42,7 +43,8 @@ public final class ClusterState {
       NetworkHistory history,
       @Since(2) List<Rollout> rollouts,
       @Since(3) List<LogEntry.Part> entryParts,
-      @Since(3) List<Long> deletedImportIds) {
+      @Since(3) List<Long> deletedImportIds,
+      @Since(4) long maintenanceVersion) {
     public static final Snapshot EMPTY =
         new Snapshot(
             DesiredState.EMPTY,
@@ -53,7 +55,8 @@ public final class ClusterState {
             NetworkHistory.EMPTY,
             List.of(),
             List.of(),
-            List.of());
+            List.of(),
+            0);
   }
 
   private final ChangeQueue changes;
@@ -64,6 +67,7 @@ public final class ClusterState {
   private final ImportLog imports;
   private final Overtaking overtaking;
   private DesiredState desired;
+  private long maintenanceVersion;
   private NetworkHistory history;
   private List<ChangeStatus.Rehearsal> heldRehearsals;
   private @Nullable ChangeOrder order;
@@ -71,6 +75,7 @@ public final class ClusterState {
 
   public ClusterState(Snapshot snapshot) {
     desired = snapshot.desired();
+    maintenanceVersion = snapshot.maintenanceVersion();
     history = snapshot.history();
     rollouts = new Rollouts(snapshot.rollouts());
     entryParts = new EntryParts(snapshot.entryParts());
@@ -92,7 +97,8 @@ public final class ClusterState {
         history,
         rollouts.getAll(),
         entryParts.getAll(),
-        imports.getDeletedIds());
+        imports.getDeletedIds(),
+        maintenanceVersion);
   }
 
   public DesiredState getDesired() {
@@ -204,7 +210,9 @@ public final class ClusterState {
               .ifPresent(change -> finishApplied(index, change, apply));
       case LogEntry.Abort abort -> abort(index, abort);
       case LogEntry.Maintain maintain -> {
-        if (maintain.baseVersion() == desired.version()) {
+        if (maintain.baseVersion()
+            >= (maintain.replacedHostings() == null ? desired.version() : maintenanceVersion)) {
+          maintenanceVersion = index;
           desired = desired.withMaintenance(index, maintain);
         }
       }
@@ -218,6 +226,7 @@ public final class ClusterState {
       }
       case LogEntry.Resolve resolve -> {
         if (resolve.baseVersion() == desired.version()) {
+          maintenanceVersion = index;
           desired =
               desired.withDeployment(
                   index,

@@ -6,6 +6,7 @@ import io.bumpless.manager.migration.FormatThreeTrust;
 import io.bumpless.protocol.WorkerAssignment.ForcedFailure;
 import io.bumpless.protocol.codec.Replaces;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,14 @@ public record ComponentTrust(
                 epoch <= failure.lastEpoch() && (isStateLost || failure.hasPlaceholderState()));
   }
 
+  /** Returns true if {@code other} differs at most in the digest and the size of the state. */
+  public boolean differsOnlyInCut(ComponentTrust other) {
+    return wasPipelined == other.wasPipelined
+        && isStateLost == other.isStateLost
+        && failures.equals(other.failures)
+        && Objects.equals(disputes, other.disputes);
+  }
+
   public ComponentTrust withCutDigest(@Nullable Integer digest) {
     return new ComponentTrust(
         digest, cutStateBytes, wasPipelined, isStateLost && digest == null, failures, disputes);
@@ -85,7 +94,9 @@ public record ComponentTrust(
         cut.maxStateBytes(),
         cut.isPipelined(),
         isStateLost && digest == null,
-        failures.stream().filter(failure -> failure.lastEpoch() >= firstEpoch).toList(),
+        failures.isEmpty()
+            ? failures
+            : failures.stream().filter(failure -> failure.lastEpoch() >= firstEpoch).toList(),
         disputes.withCut(cut.tick()));
   }
 

@@ -213,6 +213,14 @@ public record Deployment(
     return new Deployment(network, append(epochs, epoch), components, groups);
   }
 
+  boolean hasHostings(Map<Integer, Hosting> hostings) {
+    return hostings.entrySet().stream()
+        .allMatch(
+            entry ->
+                components.containsKey(entry.getKey())
+                    && getComponent(entry.getKey()).hosting().equals(entry.getValue()));
+  }
+
   Deployment withHostings(Map<Integer, Hosting> hostings) {
     return withholdNewVotes(editComponents(hostings, DeployedComponent::withHosting));
   }

@@ -8,6 +8,7 @@ import io.bumpless.protocol.GatewayAssignment.GroupPlan;
 import io.bumpless.protocol.api.RestoreRequest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -109,7 +110,10 @@ public record DesiredState(
   }
 
   DesiredState withMaintenance(long index, LogEntry.Maintain maintain) {
-    Deployment maintained = deployment.withHostings(maintain.hostings()).withCuts(maintain.cuts());
+    Map<Integer, Hosting> replaced = maintain.replacedHostings();
+    Map<Integer, Hosting> hostings =
+        (replaced == null || deployment.hasHostings(replaced)) ? maintain.hostings() : Map.of();
+    Deployment maintained = deployment.withHostings(hostings).withCuts(maintain.cuts());
     return withDeployment(index, maintained)
         .withSavedStates(index, savedStates.withImages(maintain.savedImages()));
   }

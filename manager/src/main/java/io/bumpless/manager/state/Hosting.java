@@ -158,6 +158,13 @@ public record Hosting(
         plannedFinishUs);
   }
 
+  /** Returns true if {@code other} has the same hosts with the same replica indexes. */
+  boolean hasSameReplicas(Hosting other) {
+    return hosts.equals(other.hosts)
+        && targets.equals(other.targets)
+        && formerIndexes.equals(other.formerIndexes);
+  }
+
   /** Returns the hosts, then the archives. */
   public List<String> getHolders() {
     return unite(hosts, archives);
@@ -203,7 +210,7 @@ public record Hosting(
   }
 
   private static List<String> unite(List<String> first, List<String> second) {
-    return first.containsAll(second)
+    return second.isEmpty() || first.containsAll(second)
         ? first
         : Stream.concat(first.stream(), second.stream()).distinct().toList();
   }

@@ -105,16 +105,29 @@ public sealed interface LogEntry {
   record Abort(String changeId, String reason, Origin origin) implements LogEntry {}
 
   /**
-   * Changes hosts and records cuts, if the desired state still has {@code baseVersion}.
+   * Changes hosts and records cuts, as planned for the desired state of {@code baseVersion}.
+   * Changes that have advanced since do not discard it, because its effect is the same before or
+   * after them.
    *
    * @param savedImages the saved states whose digest or holders change
+   * @param replacedHostings the hostings from which {@code hostings} were planned. If one differs
+   *     by now, none is replaced. Null discards the entry after any newer version
    */
   record Maintain(
       long baseVersion,
       Map<Integer, Hosting> hostings,
       List<Cut> cuts,
-      @Since(3) List<SavedStates.Image> savedImages)
-      implements LogEntry {}
+      @Since(3) List<SavedStates.Image> savedImages,
+      @Since(4) @Nullable Map<Integer, Hosting> replacedHostings)
+      implements LogEntry {
+    public Maintain(
+        long baseVersion,
+        Map<Integer, Hosting> hostings,
+        List<Cut> cuts,
+        List<SavedStates.Image> savedImages) {
+      this(baseVersion, hostings, cuts, savedImages, null);
+    }
+  }
 
   /**
    * Starts moves off slow workers, if the desired state still has {@code baseVersion}, and no

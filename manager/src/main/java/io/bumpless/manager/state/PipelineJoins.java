@@ -3,11 +3,11 @@ package io.bumpless.manager.state;
 import io.bumpless.manager.dispute.Dispute;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Keeps a worker that joins a second pipeline from voting twice. Its first pipeline has trusted its
@@ -35,8 +35,12 @@ final class PipelineJoins {
     if (extended.isEmpty()) {
       return Map.of();
     }
-    Set<Integer> pipelinedBefore = findPipelinedStreamIds(before);
-    Set<Integer> pipelinedAfter = findPipelinedStreamIds(after);
+    Set<Integer> pipelinedAfter = findPipelinedStreamIds(after, extended);
+    List<DeployedComponent> unknown =
+        extended.stream()
+            .filter(old -> !pipelinedAfter.contains(old.streamId()) && !old.trust().wasPipelined())
+            .toList();
+    Set<Integer> pipelinedBefore = findPipelinedStreamIds(before, unknown);
     Map<Integer, Hosting> hostings = new HashMap<>();
     for (DeployedComponent old : extended) {
       if (!pipelinedAfter.contains(old.streamId())
@@ -63,13 +67,21 @@ final class PipelineJoins {
     return component.trust().dispute() instanceof Dispute.Recomputing;
   }
 
-  private static Set<Integer> findPipelinedStreamIds(Deployment deployment) {
-    Set<Integer> streamIds = new HashSet<>();
-    for (Region region : Region.findAll(deployment)) {
-      if (region.isPipelined()) {
-        region.components().forEach(component -> streamIds.add(component.streamId()));
-      }
+  /** Returns the streams of those of {@code components} whose region is pipelined. */
+  private static Set<Integer> findPipelinedStreamIds(
+      Deployment deployment, List<DeployedComponent> components) {
+    if (components.isEmpty()) {
+      return Set.of();
     }
-    return streamIds;
+    RegionMap regions = RegionMap.create(deployment);
+    Map<Integer, Boolean> isPipelinedByRegion = new HashMap<>();
+    return components.stream()
+        .map(DeployedComponent::streamId)
+        .filter(
+            streamId -> {
+              Region region = regions.getRegion(streamId);
+              return isPipelinedByRegion.computeIfAbsent(region.getId(), _ -> region.isPipelined());
+            })
+        .collect(Collectors.toSet());
   }
 }

@@ -54,9 +54,15 @@ public record Region(List<GroupPlan> groups, List<DeployedComponent> components)
   }
 
   public boolean isPipelined() {
+    // Neighbors mostly have the same hosts.
+    List<Hosting> hostings = new ArrayList<>();
+    for (DeployedComponent component : components) {
+      if (hostings.isEmpty() || !component.hosting().hasSameReplicas(hostings.getLast())) {
+        hostings.add(component.hosting());
+      }
+    }
     return Replication.isPipelined(
-        components.stream()
-            .map(DeployedComponent::hosting)
+        hostings.stream()
             .map(
                 hosting ->
                     new Replication.Replicas(

@@ -36,7 +36,7 @@ public final class RegionMap {
     this.positionsById = positionsById;
   }
 
-  private static RegionMap create(Deployment deployment) {
+  static RegionMap create(Deployment deployment) {
     List<Region> regions = Region.findAll(deployment);
     Long2LongHashMap positionsById = new Long2LongHashMap(NO_POSITION);
     for (int regionIndex = 0; regionIndex < regions.size(); regionIndex++) {

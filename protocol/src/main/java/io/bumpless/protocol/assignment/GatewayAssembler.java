@@ -45,25 +45,28 @@ public final class GatewayAssembler extends Assembler<GatewayAssignment> {
         new GatewaySettings(
             assignment.latestEpoch(), assignment.gaps(), assignment.stoppedStreamIds()));
     entries.add(new EndedGroupsEntry(assignment.endedGroups()));
-    assignment.groups().forEach(group -> entries.addAll(splitGroup(group)));
+    for (GroupPlan group : assignment.groups()) {
+      entries.addAll(createGroupEntries(group));
+      for (int index = 0; index < group.revisions().size(); index++) {
+        entries.add(createRevisionEntry(group, index));
+      }
+    }
     assignment.directory().forEach(location -> entries.add(new LocationEntry(location)));
     entries.addAll(RouteTable.splitRoutes(assignment.routes()));
     return entries;
   }
 
-  /** Returns the entries that join to {@code group}. */
-  public static List<AssignmentEntry> splitGroup(GroupPlan group) {
-    List<AssignmentEntry> entries = new ArrayList<>();
-    entries.add(new GroupEntry(group.withRevisions(group.name(), 0, List.of())));
-    entries.add(new CutEntry(group.groupId(), group.cutTick(), null));
-    GroupRevision previous = null;
-    for (GroupRevision revision : group.revisions()) {
-      boolean isRepeated = previous != null && revision.hasSameContent(previous);
-      entries.add(
-          new GroupRevisionEntry(group.groupId(), revision.epoch(), isRepeated ? null : revision));
-      previous = revision;
-    }
-    return entries;
+  /** Returns the entries of {@code group}, but for those of its revisions. */
+  public static List<AssignmentEntry> createGroupEntries(GroupPlan group) {
+    return List.of(
+        new GroupEntry(group.withRevisions(group.name(), 0, List.of())),
+        new CutEntry(group.groupId(), group.cutTick(), null));
+  }
+
+  public static AssignmentEntry createRevisionEntry(GroupPlan group, int index) {
+    GroupRevision revision = group.revisions().get(index);
+    boolean isRepeated = index > 0 && revision.hasSameContent(group.revisions().get(index - 1));
+    return new GroupRevisionEntry(group.groupId(), revision.epoch(), isRepeated ? null : revision);
   }
 
   @Override
