@@ -54,6 +54,8 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Placement by list scheduling](placement.md)
 - [A stored schedule, planned by work stealing](planned-schedule.md)
 - [Planning from the edits](incremental-planning.md)
+- [Assignments as deltas](assignment-deltas.md)
+- [Cuts during changes](cuts-during-changes.md)
 - [Schedulability analysis](schedulability.md)
 - [Concurrent changes](concurrent-changes.md)
 - [Automatic revert and rollouts](automatic-revert.md)

@@ -1,6 +1,7 @@
 package io.bumpless.manager;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.bumpless.model.SubstationSpec;
 import io.bumpless.model.plan.FieldEdit;
@@ -23,6 +24,48 @@ class HealthTest {
     assertThat(getStatus().problems()).isEmpty();
     assertThat(getRegion().health()).isEqualTo(ClusterStatus.Health.HEALTHY);
     assertThat(checkSafeToStop("gateway-0").isSafe()).isTrue();
+  }
+
+  @Test
+  void namesTheAreaOfAProblemInAConnectedRegion() {
+    connectRegions();
+
+    fixture.reportProblem("control-1", StepStatistics.ProblemKind.FAILING, 2);
+    fixture.runSeconds(1);
+
+    assertThat(getProblem(Problem.Kind.STEPS_FAILING).formatSummary())
+        .contains("region group-sub-0, area group-sub-1: control-1");
+    assertThat(getRegion().areas())
+        .extracting(
+            ClusterStatus.Area::name, ClusterStatus.Area::health, ClusterStatus.Area::problemKinds)
+        .containsExactly(
+            tuple("group-sub-0", ClusterStatus.Health.HEALTHY, List.of()),
+            tuple(
+                "group-sub-1", ClusterStatus.Health.DEGRADED, List.of(Problem.Kind.STEPS_FAILING)));
+  }
+
+  @Test
+  void componentBelongsToItsOnlySourceOrElseToNoArea() {
+    connectRegions();
+
+    fixture.reportProblem("filter-0", StepStatistics.ProblemKind.FAILING, 2);
+    fixture.runSeconds(1);
+    assertThat(getProblem(Problem.Kind.STEPS_FAILING).areas()).containsExactly("group-sub-0");
+
+    fixture.workers.forEach(worker -> worker.steps = StepStatistics.EMPTY);
+    fixture.reportProblem("wide-area", StepStatistics.ProblemKind.FAILING, 2);
+    fixture.runSeconds(1);
+    assertThat(getProblem(Problem.Kind.STEPS_FAILING).areas()).isEmpty();
+    assertThat(getRegion().areas()).allMatch(area -> area.problemKinds().isEmpty());
+  }
+
+  /** Both controls read one component, which reads both filters. */
+  private void connectRegions() {
+    fixture.network.addComponent("wide-area", "filter-0");
+    fixture.network.getComponent("wide-area").inputs = List.of("filter-0", "filter-1");
+    fixture.network.getComponent("control-0").inputs = List.of("wide-area");
+    fixture.network.getComponent("control-1").inputs = List.of("wide-area");
+    fixture.applyChange("connect");
   }
 
   @Test

@@ -30,6 +30,12 @@ public record StepStatistics(
     this(failedStepCount, problems, samples, List.of(), List.of());
   }
 
+  /** Returns true if that component has a current problem or an alarm. */
+  public boolean mentions(int streamId) {
+    return (!problems.isEmpty() && !findProblems(streamId).isEmpty())
+        || (!alarms.isEmpty() && findAlarm(streamId) != null);
+  }
+
   /** Returns the current problems of one component. */
   public List<Problem> findProblems(int streamId) {
     List<Problem> found = new ArrayList<>();

@@ -12,7 +12,9 @@ import io.bumpless.protocol.api.Problem;
 import io.bumpless.protocol.api.Safeguard;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -51,7 +53,7 @@ public final class StatusCommand extends OperatorCommand {
                         : "\n"),
                 describeProblems(status.problems()),
                 describeNodes(status.nodes(), status.problems()),
-                describeRegions(status.regions()),
+                describeRegions(status.regions()) + describeAreas(status.regions()),
                 LatencyText.describeLatency(status.latency()) + describeHistory(status),
                 changes));
     return ExitCode.SUCCESS;
@@ -110,6 +112,32 @@ public final class StatusCommand extends OperatorCommand {
               region.latencyUs() == 0 ? "-" : Text.formatDuration(region.latencyUs())));
     }
     return Text.formatTable(rows);
+  }
+
+  /** Lists the areas that have a problem or have missed cycles lately, the worst first. */
+  private static String describeAreas(List<ClusterStatus.Region> regions) {
+    List<List<Object>> rows = new ArrayList<>();
+    rows.add(List.of("AREA", "REGION", "HEALTH", "MISSED IN THE LAST MINUTE", "PROBLEMS"));
+    for (ClusterStatus.Region region : regions) {
+      region.areas().stream()
+          .filter(area -> !area.problemKinds().isEmpty() || area.recentMissedCount() > 0)
+          .sorted(
+              Comparator.comparing(ClusterStatus.Area::health)
+                  .thenComparingLong(ClusterStatus.Area::recentMissedCount)
+                  .reversed())
+          .forEach(
+              area ->
+                  rows.add(
+                      List.of(
+                          area.name(),
+                          region.name(),
+                          Text.formatEnum(area.health()),
+                          area.recentMissedCount(),
+                          area.problemKinds().stream()
+                              .map(Text::formatEnum)
+                              .collect(Collectors.joining(", ")))));
+    }
+    return rows.size() == 1 ? "" : "\n" + Text.formatTable(rows);
   }
 
   private static String describeHistory(ClusterStatus status) {

@@ -172,9 +172,18 @@ public final class OperatorClient implements AutoCloseable {
     return postRolloutAction(id, "cancel");
   }
 
-  /** Queues a change, and returns its status at that time. */
+  /** Queues a change, and returns its status at that time. With a base, it sends only the edits. */
   public ChangeStatus submitChange(ChangeRequest request) throws IOException {
-    return connections.postJson("/changes", request, Duration.ZERO, ChangeStatus.class);
+    // The manager refuses a duplicate name, which the difference would hide.
+    boolean isReducible =
+        request.base() != null
+            && request.base().findDuplicateName().isEmpty()
+            && request.network().findDuplicateName().isEmpty();
+    return connections.postJson(
+        "/changes",
+        isReducible ? request.withoutUneditedEntries() : request,
+        Duration.ZERO,
+        ChangeStatus.class);
   }
 
   public ChangeStatus revertChange(RevertRequest request) throws IOException {

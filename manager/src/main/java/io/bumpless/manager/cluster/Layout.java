@@ -129,7 +129,7 @@ public final class Layout {
   }
 
   /** Returns the workers that hold a component and the gateways that host a group. */
-  Set<String> getUsedNodes() {
+  public Set<String> getUsedNodes() {
     return useCountsByNode.keySet();
   }
 

@@ -236,8 +236,10 @@ public final class NodeMonitor {
   }
 
   private void installLayout(Layout built, Map<String, Delta> deltasByNode) {
+    if (layout == null || !layout.getAppliedRegionMap().hasSameEdges(built.getAppliedRegionMap())) {
+      totals.retainComponents(built.getDesired().deployment().components().keySet());
+    }
     layout = built;
-    totals.retainComponents(built.getDesired().deployment().components().keySet());
     for (NodeState state : nodes.values()) {
       state.isRetired = built.isRetired(state.node.name());
       Delta delta = deltasByNode.get(state.node.name());

@@ -126,12 +126,21 @@ public final class ReplicaChecks {
     if (region == null) {
       return false;
     }
+    return getCurrentRegionIds(worker, report).contains(region.getId());
+  }
+
+  /** Returns true if the live replicas of {@code report} do not keep up in some region. */
+  public boolean hasLaggingRegion(String worker, ReplicaReport report) {
+    return layout == null || getCurrentRegionIds(worker, report).size() < report.regions().size();
+  }
+
+  private IntHashSet getCurrentRegionIds(String worker, ReplicaReport report) {
     IntHashSet regionIds = currentRegionIdsByWorker.get(worker);
     if (regionIds == null) {
       regionIds = findCurrentRegionIds(requireNonNull(layout), report);
       currentRegionIdsByWorker.put(worker, regionIds);
     }
-    return regionIds.contains(region.getId());
+    return regionIds;
   }
 
   private IntHashSet findCurrentRegionIds(Layout current, ReplicaReport report) {

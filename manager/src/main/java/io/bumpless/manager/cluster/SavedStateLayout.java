@@ -66,13 +66,15 @@ public final class SavedStateLayout {
 
   /** Returns the restore points whose source is {@code component}, oldest first. */
   public List<SavedStates.Image> listRestorePoints(DeployedComponent component) {
-    return component.revisions().stream()
-        .skip(1)
-        .map(revision -> SavedStateId.ofRestorePoint(component.streamId(), revision.epoch()))
-        .flatMap(id -> Stream.ofNullable(entriesById.get(id)))
-        .map(Entry::image)
-        .filter(image -> !image.isDiscarded())
-        .toList();
+    return component.revisions().size() == 1
+        ? List.of()
+        : component.revisions().stream()
+            .skip(1)
+            .map(revision -> SavedStateId.ofRestorePoint(component.streamId(), revision.epoch()))
+            .flatMap(id -> Stream.ofNullable(entriesById.get(id)))
+            .map(Entry::image)
+            .filter(image -> !image.isDiscarded())
+            .toList();
   }
 
   /** Returns the saved state from which a component starts, or null for its initial state. */

@@ -3,6 +3,7 @@ package io.bumpless.manager.health;
 import io.bumpless.manager.cluster.Observation;
 import io.bumpless.manager.dispute.DisputeDescriptions;
 import io.bumpless.manager.state.DeployedComponent;
+import io.bumpless.manager.state.Hosting;
 import io.bumpless.protocol.StepStatistics;
 import io.bumpless.protocol.StreamRoute;
 import io.bumpless.protocol.WorkerAssignment;
@@ -74,6 +75,28 @@ public record ComponentHealth(DeployedComponent component, Observation observati
         .filter(host -> !host.equals(excludedNode) && isRecovered(host))
         .mapToLong(route::getVoteMask)
         .reduce(0, (first, second) -> first | second);
+  }
+
+  /** Decides quickly for the usual component that it has no problem of any kind. */
+  boolean isUnremarkable() {
+    Hosting hosting = component.hosting();
+    if (component.trust().dispute() != null
+        || !component.trust().failures().isEmpty()
+        || !hosting.voters().isEmpty()
+        || hosting.hosts().size() != component.spec().replicas()
+        || hosting.hosts().size() != hosting.targets().size()) {
+      return false;
+    }
+    for (String host : hosting.hosts()) {
+      WorkerReport.Status status = observation.workers().get(host);
+      if (status == null
+          || !isRecovered(host)
+          || !status.failures().isEmpty()
+          || status.steps().mentions(component.streamId())) {
+        return false;
+      }
+    }
+    return true;
   }
 
   void collectProblems(ProblemList problems) {

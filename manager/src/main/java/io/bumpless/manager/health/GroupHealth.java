@@ -47,6 +47,10 @@ public final class GroupHealth {
     return group;
   }
 
+  public String getName() {
+    return group.name();
+  }
+
   public List<GatewayAssignment.SubstationPlan> getSubstations() {
     return group.revisions().getLast().substations();
   }
@@ -61,7 +65,7 @@ public final class GroupHealth {
   }
 
   /** Returns the worst recent latency, or the length of an overdue backlog if that is longer. */
-  long getLatencyUs() {
+  public long getLatencyUs() {
     long deliveredUs =
         members.values().stream()
             .mapToLong(member -> member.cycles().maxLatencyUs())

@@ -33,8 +33,7 @@ public final class HealthLog {
                 context
                     .environment()
                     .scheduler()
-                    .submit(
-                        Scheduler.Lane.CONTROL, () -> listProblems(health), this::logTransitions);
+                    .submit(Scheduler.Lane.BULK, () -> listProblems(health), this::logTransitions);
               });
     }
   }

@@ -2,6 +2,7 @@ package io.bumpless.manager.health;
 
 import io.bumpless.protocol.api.Problem;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** The health of a region's applied groups and components. */
@@ -13,30 +14,61 @@ public record RegionHealth(
     List<GroupHealth> groups,
     List<ComponentHealth> components) {
 
+  /**
+   * What is wrong with a region.
+   *
+   * @param problems the most severe first
+   * @param severitiesByArea the kinds of problem in each area that has any
+   */
+  public record Assessment(
+      List<Problem> problems,
+      Map<String, Map<Problem.Kind, Problem.Severity>> severitiesByArea,
+      int degradedCount,
+      int unavailableCount) {}
+
   /** Returns the most severe problem first. */
   public List<Problem> listProblems() {
+    return assessProblems().problems();
+  }
+
+  /** Evaluates each group and component once. */
+  public Assessment assessProblems() {
+    List<ComponentHealth> remarkable =
+        components.stream().filter(component -> !component.isUnremarkable()).toList();
+    boolean hasAreas = !listAreas().isEmpty();
+    Areas areas = hasAreas && !remarkable.isEmpty() ? new Areas(groups, components) : null;
     ProblemList problems = new ProblemList(name);
-    groups.forEach(group -> group.collectProblems(problems));
-    components.forEach(component -> component.collectProblems(problems));
+    for (GroupHealth group : groups) {
+      problems.setArea(hasAreas ? group.getName() : Areas.SHARED);
+      group.collectProblems(problems);
+    }
+    for (ComponentHealth component : remarkable) {
+      problems.setArea(areas == null ? Areas.SHARED : areas.findArea(component.component()));
+      component.collectProblems(problems);
+    }
     if (isCutOverdue) {
+      problems.setArea(Areas.SHARED);
       problems.addProblem(
           Problem.Kind.CHECKPOINT_OVERDUE,
           name,
           "no checkpoint has completed after tick " + cutTick);
     }
-    return problems.toList();
+    return new Assessment(
+        problems.toList(),
+        problems.getSeveritiesByArea(),
+        (int)
+            (groups.stream().filter(GroupHealth::isDegraded).count()
+                + remarkable.stream().filter(ComponentHealth::isDegraded).count()),
+        (int)
+            (groups.stream().filter(GroupHealth::isUnavailable).count()
+                + remarkable.stream().filter(ComponentHealth::isUnavailable).count()));
   }
 
-  public int countDegraded() {
-    return (int)
-        (groups.stream().filter(GroupHealth::isDegraded).count()
-            + components.stream().filter(ComponentHealth::isDegraded).count());
-  }
-
-  public int countUnavailable() {
-    return (int)
-        (groups.stream().filter(GroupHealth::isUnavailable).count()
-            + components.stream().filter(ComponentHealth::isUnavailable).count());
+  /** Returns the groups that are areas of the region. There are none unless it has several. */
+  public List<GroupHealth> listAreas() {
+    List<GroupHealth> running =
+        groups.stream().filter(group -> !group.getSubstations().isEmpty()).toList();
+    return running.size() > 1 ? running : List.of();
   }
 
   public long getLatencyUs() {

@@ -5,7 +5,6 @@ import io.bumpless.manager.planning.Modes;
 import io.bumpless.manager.state.Deployment;
 import io.bumpless.model.analysis.Admission;
 import io.bumpless.model.analysis.Mode;
-import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class UtilizationCheck {
   private @Nullable Deployment checkedDeployment;
-  private @Nullable Mode checkedMode;
+
   private volatile Optional<String> warning = Optional.empty();
 
   Optional<String> getWarning() {
@@ -23,14 +22,10 @@ public final class UtilizationCheck {
   }
 
   void updateWarning(Deployment deployment, Observation observation) {
-    if (!deployment.equals(checkedDeployment)) {
+    if (checkedDeployment == null || !deployment.hasSamePlacement(checkedDeployment)) {
       checkedDeployment = deployment;
       Mode mode = deployment.groups().isEmpty() ? null : Modes.createMode(deployment, observation);
-      // Each cut changes the deployment, but not its mode.
-      if (!Objects.equals(mode, checkedMode)) {
-        checkedMode = mode;
-        warning = Optional.ofNullable(mode).flatMap(Admission::findUtilizationWarning);
-      }
+      warning = Optional.ofNullable(mode).flatMap(Admission::findUtilizationWarning);
     }
   }
 }

@@ -58,22 +58,39 @@ final class CutPlanner {
   private Optional<LogEntry.Cut> findCut(Region region, Region applied) {
     List<DeployedComponent> components = applied.components();
     long resultTick = getResultTick(applied);
+    NavigableSet<Long> candidates =
+        findCandidates(region, applied, resultTick).tailSet(applied.getCutTick(), false);
+    if (candidates.isEmpty()) {
+      return Optional.empty();
+    }
     long firstTick =
         components.stream()
             .mapToLong(component -> component.trust().disputes().firstCutTick())
             .reduce(getFirstActivationTick(applied), Math::max);
-    NavigableSet<Long> candidates = new TreeSet<>();
-    components.forEach(
-        component ->
-            candidates.addAll(snapshots.getTicks(component.streamId()).headSet(resultTick, true)));
-    // A region whose components are all removed has no snapshots, but is retired by a cut too.
-    candidates.add(layout.getCheckpointSchedule(region).getLastTick(resultTick));
     long endTick =
         components.stream().mapToLong(this::findUnsavedActivationTick).min().orElse(Long.MAX_VALUE);
-    return candidates.headSet(endTick, false).descendingSet().stream()
-        .takeWhile(tick -> tick > applied.getCutTick() && tick >= firstTick)
+    return candidates.descendingSet().stream()
+        .filter(tick -> tick >= firstTick && tick < endTick)
         .flatMap(tick -> createCut(region, applied.groups(), components, tick).stream())
         .findFirst();
+  }
+
+  /**
+   * A cut needs a snapshot of each component that runs, so one that always runs names all ticks.
+   */
+  private NavigableSet<Long> findCandidates(Region region, Region applied, long resultTick) {
+    long cutTick = applied.getCutTick();
+    NavigableSet<Long> candidates = new TreeSet<>();
+    for (DeployedComponent component : applied.components()) {
+      NavigableSet<Long> ticks = snapshots.getTicks(component.streamId()).headSet(resultTick, true);
+      if (!component.isRemoved() && deployment.findRevisionAt(component, cutTick) != null) {
+        return new TreeSet<>(ticks);
+      }
+      candidates.addAll(ticks);
+    }
+    // A region whose components are all removed has no snapshots, but is retired by a cut too.
+    candidates.add(layout.getCheckpointSchedule(region).getLastTick(resultTick));
+    return candidates;
   }
 
   private long getResultTick(Region region) {

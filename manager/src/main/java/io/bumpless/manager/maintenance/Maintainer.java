@@ -45,6 +45,7 @@ public final class Maintainer {
   private final HostConfirmations confirmations = new HostConfirmations();
   private final SilentGateways silentGateways = new SilentGateways();
   private final IsolatedWorkers isolatedWorkers = new IsolatedWorkers();
+  private final RepairSchedule repairSchedule = new RepairSchedule();
   private boolean isRunning;
   private boolean hasDispute;
 
@@ -115,40 +116,26 @@ public final class Maintainer {
   private Round planRound(Evidence evidence, Set<Integer> committedGroupIds, boolean allowsCuts) {
 
     DesiredState desired = evidence.layout.getDesired();
+    Set<Integer> unusualRegionIds = RegionScreen.findUnusualRegionIds(evidence);
     Map<Integer, Hosting> hostings =
-        new TreeMap<>(
-            new RepairPlanner(
-                    context.topology(),
-                    isolatedWorkers.addToLostNodes(evidence, lastRoundNs),
-                    desired)
-                .planHostings(evidence.layout, context.traces().getSlowNodes(), context.repairs()));
+        new TreeMap<>(planRepairs(evidence, !unusualRegionIds.isEmpty()));
     confirmations.startRound();
     Resolution resolution = new Resolution();
     CutPlanner cutPlanner = new CutPlanner(evidence);
     List<LogEntry.Cut> cuts = new ArrayList<>();
     for (Region region : evidence.layout.getRegions()) {
-      List<DeployedComponent> components = evidence.listApplied(region);
       boolean keepsHosts =
           hostings.isEmpty()
-              || components.stream()
+              || region.components().stream()
                   .noneMatch(component -> hostings.containsKey(component.streamId()));
       // A committed change may have started components whose activation tick is not in the log yet.
       boolean isStable =
           keepsHosts
               && region.groups().stream()
                   .noneMatch(group -> committedGroupIds.contains(group.groupId()));
-      DisputeResolver disputes = new DisputeResolver(evidence, region, components, resolution);
-      boolean isDisputed = disputes.isDisputed();
-      if (isStable) {
-        disputes.advanceDispute();
-      }
-      QuorumResolver.resolve(
-          evidence,
-          components,
-          isDisputed,
-          component -> confirmations.isConfirmed(evidence, region, component),
-          resolution);
-      components.forEach(component -> FormatOneCuts.recordDigest(evidence, component, resolution));
+      boolean isDisputed =
+          unusualRegionIds.contains(region.getId())
+              && resolveRegion(evidence, region, isStable, resolution);
       if (allowsCuts && keepsHosts && !isDisputed) {
         for (LogEntry.Cut cut : cutPlanner.findCuts(region)) {
           cuts.add(cut);
@@ -174,6 +161,41 @@ public final class Maintainer {
     return new Round(
         resolution,
         new LogEntry.Maintain(desired.version(), hostings, cuts, savedImages, replacedHostings));
+  }
+
+  private Map<Integer, Hosting> planRepairs(Evidence evidence, boolean isUnusual) {
+    DesiredState desired = evidence.layout.getDesired();
+    Observation observation = isolatedWorkers.addToLostNodes(evidence, lastRoundNs);
+    Set<String> slowNodes = context.traces().getSlowNodes();
+    if (!repairSchedule.startRound(desired, observation, slowNodes, isUnusual, lastRoundNs)) {
+      return Map.of();
+    }
+    Map<Integer, Hosting> hostings =
+        new RepairPlanner(context.topology(), observation, desired)
+            .planHostings(evidence.layout, slowNodes, context.repairs());
+    if (hostings.isEmpty()) {
+      repairSchedule.recordIdleRound();
+    }
+    return hostings;
+  }
+
+  /** Adds to {@code resolution} what is due in {@code region}. Returns true if it is disputed. */
+  private boolean resolveRegion(
+      Evidence evidence, Region region, boolean isStable, Resolution resolution) {
+    List<DeployedComponent> components = evidence.listApplied(region);
+    DisputeResolver disputes = new DisputeResolver(evidence, region, components, resolution);
+    boolean isDisputed = disputes.isDisputed();
+    if (isStable) {
+      disputes.advanceDispute();
+    }
+    QuorumResolver.resolve(
+        evidence,
+        components,
+        isDisputed,
+        component -> confirmations.isConfirmed(evidence, region, component),
+        resolution);
+    components.forEach(component -> FormatOneCuts.recordDigest(evidence, component, resolution));
+    return isDisputed;
   }
 
   private void finishRound(Round round) {

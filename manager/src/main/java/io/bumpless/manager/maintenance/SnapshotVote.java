@@ -2,23 +2,29 @@ package io.bumpless.manager.maintenance;
 
 import io.bumpless.manager.cluster.Observation;
 import io.bumpless.manager.state.Hosting;
+import io.bumpless.protocol.SavedStateId;
 import io.bumpless.protocol.StreamRoute;
 import io.bumpless.protocol.WorkerReport;
-import java.util.Collections;
+import java.util.HashSet;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares the digests of the snapshots that workers report. Voting on outputs alone would let a
  * wrong state into a cut if it has not affected an output yet.
  */
 public final class SnapshotVote {
-  private final Int2ObjectHashMap<NavigableMap<Long, Map<String, Integer>>> digestsByStream =
-      new Int2ObjectHashMap<>();
+  /** One snapshot on one worker, and the next one of the same stream. */
+  private record Copy(long tick, String worker, int digest, @Nullable Copy next) {}
+
+  private final Int2ObjectHashMap<Copy> copiesByStream = new Int2ObjectHashMap<>();
+  private final Set<Integer> differingStreamIds = new HashSet<>();
 
   SnapshotVote(Observation observation) {
     observation
@@ -33,16 +39,27 @@ public final class SnapshotVote {
 
   /** Returns the ticks of a component's snapshots on any worker. */
   public NavigableSet<Long> getTicks(int streamId) {
-    return digestsByStream
-        .getOrDefault(streamId, Collections.emptyNavigableMap())
-        .navigableKeySet();
+    NavigableSet<Long> ticks = new TreeSet<>();
+    for (Copy copy = copiesByStream.get(streamId); copy != null; copy = copy.next()) {
+      ticks.add(copy.tick());
+    }
+    return ticks;
   }
 
   /** Returns the digest of a snapshot on each worker that has it. */
   public Map<String, Integer> getDigests(int streamId, long tick) {
-    return digestsByStream
-        .getOrDefault(streamId, Collections.emptyNavigableMap())
-        .getOrDefault(tick, Map.of());
+    Map<String, Integer> digests = new TreeMap<>();
+    for (Copy copy = copiesByStream.get(streamId); copy != null; copy = copy.next()) {
+      if (copy.tick() == tick) {
+        digests.put(copy.worker(), copy.digest());
+      }
+    }
+    return digests;
+  }
+
+  /** Returns the components with a snapshot or a restore point whose copies differ. */
+  Set<Integer> getDifferingStreamIds() {
+    return differingStreamIds;
   }
 
   /** Returns the value of the first host that a quorum of {@code hosting} shares. */
@@ -70,12 +87,20 @@ public final class SnapshotVote {
   }
 
   private void addCheckpoint(String worker, WorkerReport.Checkpoint checkpoint) {
-
+    long tick = checkpoint.tick();
     for (int index = 0; index < checkpoint.streamIds().length; index++) {
-      digestsByStream
-          .computeIfAbsent(checkpoint.streamIds()[index], _ -> new TreeMap<>())
-          .computeIfAbsent(checkpoint.tick(), _ -> new TreeMap<>())
-          .put(worker, checkpoint.digests()[index]);
+      int streamId = checkpoint.streamIds()[index];
+      int digest = checkpoint.digests()[index];
+      Copy first = copiesByStream.get(streamId);
+      for (Copy copy = first; copy != null; copy = copy.next()) {
+        if (copy.tick() == tick && copy.digest() != digest) {
+          differingStreamIds.add(
+              SavedStateId.isReserved(streamId)
+                  ? new SavedStateId(streamId, tick).getComponentStreamId()
+                  : streamId);
+        }
+      }
+      copiesByStream.put(streamId, new Copy(tick, worker, digest, first));
     }
   }
 }

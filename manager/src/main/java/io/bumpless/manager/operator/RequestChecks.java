@@ -1,14 +1,9 @@
 package io.bumpless.manager.operator;
 
-import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
-import io.bumpless.model.SubstationSpec;
 import io.bumpless.protocol.api.ApiException;
 import io.bumpless.protocol.api.ChangeRequest;
 import java.nio.charset.StandardCharsets;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.stream.Stream;
 
 /** Refuses requests that must not reach the log. Each check throws an {@link ApiException}. */
 final class RequestChecks {
@@ -37,15 +32,11 @@ final class RequestChecks {
   }
 
   static void checkUniqueNames(String key, Network network) {
-    Set<String> names = new HashSet<>();
-    Stream.concat(
-            network.substations().stream().map(SubstationSpec::name),
-            network.components().stream().map(ComponentSpec::name))
-        .forEach(
+    network
+        .findDuplicateName()
+        .ifPresent(
             name -> {
-              if (!names.add(name)) {
-                throw new ApiException(ApiException.Code.INVALID, key + ": duplicate name " + name);
-              }
+              throw new ApiException(ApiException.Code.INVALID, key + ": duplicate name " + name);
             });
   }
 }

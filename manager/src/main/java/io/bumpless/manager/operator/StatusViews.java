@@ -68,9 +68,9 @@ final class StatusViews {
     List<Problem> problems = new ArrayList<>(health.listNodeProblems());
     List<ClusterStatus.Region> regions = new ArrayList<>();
     for (RegionHealth region : listRunningRegions(health)) {
-      List<Problem> regionProblems = region.listProblems();
-      problems.addAll(regionProblems);
-      regions.add(describeRegion(region, regionProblems));
+      RegionHealth.Assessment assessment = region.assessProblems();
+      problems.addAll(assessment.problems());
+      regions.add(describeRegion(region, assessment));
     }
     problems.sort(Comparator.comparing(Problem::kind));
     return new ClusterStatus(
@@ -107,24 +107,38 @@ final class StatusViews {
         gateway == null ? HistoryStatus.EMPTY : gateway.history());
   }
 
-  private ClusterStatus.Region describeRegion(RegionHealth region, List<Problem> problems) {
+  private ClusterStatus.Region describeRegion(
+      RegionHealth region, RegionHealth.Assessment assessment) {
     OptionalLong missedCount = totals.updateMissedCounter(region);
     return new ClusterStatus.Region(
         region.name(),
         region.groups().stream().mapToInt(group -> group.getSubstations().size()).sum(),
         region.components().size(),
-        region.countDegraded(),
-        region.countUnavailable(),
+        assessment.degradedCount(),
+        assessment.unavailableCount(),
         totals.sumMissedCounts(region),
         region.getLatencyUs(),
         region.cutTick(),
-        ClusterStatus.Health.fromProblems(problems),
+        ClusterStatus.Health.fromProblems(assessment.problems()),
         missedCount.isPresent(),
         missedCount.orElse(0),
-        region.groups().stream()
-            .mapToLong(
-                group ->
-                    RecentMisses.sumCounts(totals.countRecentMisses(group, health.observation())))
-            .sum());
+        region.groups().stream().mapToLong(this::countRecentMisses).sum(),
+        region.listAreas().stream().map(group -> describeArea(group, assessment)).toList());
+  }
+
+  private ClusterStatus.Area describeArea(GroupHealth group, RegionHealth.Assessment assessment) {
+    Map<Problem.Kind, Problem.Severity> severities =
+        assessment.severitiesByArea().getOrDefault(group.getName(), Map.of());
+    return new ClusterStatus.Area(
+        group.getName(),
+        group.getSubstations().size(),
+        ClusterStatus.Health.fromSeverities(severities.values()),
+        List.copyOf(severities.keySet()),
+        group.getLatencyUs(),
+        countRecentMisses(group));
+  }
+
+  private long countRecentMisses(GroupHealth group) {
+    return RecentMisses.sumCounts(totals.countRecentMisses(group, health.observation()));
   }
 }

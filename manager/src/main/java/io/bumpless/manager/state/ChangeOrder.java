@@ -6,7 +6,6 @@ import io.bumpless.model.SubstationSpec;
 import io.bumpless.model.plan.NetworkDiff;
 import io.bumpless.protocol.api.ChangeRequest;
 import io.bumpless.protocol.api.ChangeState;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -26,7 +25,6 @@ public final class ChangeOrder {
   private final Deployment deployment;
   private final RegionIndex regions;
   private final Map<String, ChangeScope> scopesById = new HashMap<>();
-  private @Nullable Map<String, String> regionKeysByName;
 
   ChangeOrder(ChangeQueue changes, Deployment deployment, RegionIndex regions) {
     this.regions = regions;
@@ -98,21 +96,14 @@ public final class ChangeOrder {
       }
     }
     names.addAll(replacedNames);
-    if (!replacedNames.isEmpty()) {
-      names.addAll(findDelayedConsumers(replacedNames));
-    }
+    replacedNames.forEach(name -> names.addAll(regions.getDelayedConsumers(deployment, name)));
     return new ChangeScope(
         false,
-        names.stream().map(this::getRegionKey).collect(Collectors.toSet()),
+        names.stream()
+            .map(name -> regions.getRegionKey(deployment, name))
+            .collect(Collectors.toSet()),
         replacedNames,
         delayedProducerNames);
-  }
-
-  private List<String> findDelayedConsumers(Set<String> producerNames) {
-    return deployment.network().components().stream()
-        .filter(spec -> !Collections.disjoint(producerNames, spec.definition().delayedInputs()))
-        .map(ComponentSpec::name)
-        .toList();
   }
 
   private ChangeScope computeRevertScope(Change revert) {
@@ -132,12 +123,5 @@ public final class ChangeOrder {
     return reverted != null && reverted.state() == ChangeState.COMMITTED
         ? computeScope(reverted)
         : ChangeScope.EMPTY;
-  }
-
-  private String getRegionKey(String name) {
-    if (regionKeysByName == null) {
-      regionKeysByName = regions.getKeysByName(deployment);
-    }
-    return regionKeysByName.getOrDefault(name, name);
   }
 }

@@ -13,10 +13,12 @@ import io.bumpless.protocol.TransferMessage;
 import io.bumpless.protocol.WorkerAssignment;
 import io.bumpless.protocol.WorkerAssignment.Revision;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -211,6 +213,21 @@ public record Deployment(
 
   Deployment withEpoch(Epoch epoch) {
     return new Deployment(network, append(epochs, epoch), components, groups);
+  }
+
+  /** Returns true if {@code other} runs the same network on the same hosts, whatever its cuts. */
+  @SuppressWarnings("ReferenceEquality") // Only a change replaces the network.
+  public boolean hasSamePlacement(Deployment other) {
+    return network == other.network
+        && components.size() == other.components.size()
+        && Arrays.stream(IdMap.findChangedIds(components, other.components))
+            .allMatch(
+                streamId ->
+                    components.containsKey(streamId)
+                        && other.components.containsKey(streamId)
+                        && Objects.equals(
+                            getComponent(streamId).hosting(),
+                            other.getComponent(streamId).hosting()));
   }
 
   boolean hasHostings(Map<Integer, Hosting> hostings) {

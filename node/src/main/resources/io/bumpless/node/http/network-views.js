@@ -1,7 +1,7 @@
 import {queryLeader} from "./api.js";
 import {createChangeTable} from "./change-views.js";
 import {createElement} from "./dom.js";
-import {formatBytes, formatCount, formatDuration, formatNumber, formatTickTime} from "./format.js";
+import {formatBytes, formatCount, formatDuration, formatEnum, formatNumber, formatTickTime} from "./format.js";
 import {createGraph} from "./graph.js";
 import {createLatencyChart} from "./latency.js";
 import {searchNames} from "./search.js";
@@ -63,12 +63,23 @@ function createTotals({regions, nodes, epoch}) {
   }).map(([label, value]) => createElement("div", {}, createElement("strong", {}, value), label)));
 }
 
+/** Shows regions or areas, the least healthy first. */
+function createTiles(parts, getRoute, formatNote) {
+  const byHealth = Object.keys(LEVELS_BY_HEALTH).flatMap(health => parts.filter(part => part.health === health));
+  return createElement("div", {class: "tiles"}, byHealth.map(part =>
+    createElement("a", {href: getRoute(part), class: LEVELS_BY_HEALTH[part.health]},
+      createElement("strong", {}, part.name), createHealthBadge(part), createElement("span", {class: "note"}, formatNote(part)))));
+}
+
 function createRegionTiles(regions) {
-  const byHealth = Object.keys(LEVELS_BY_HEALTH).flatMap(health => regions.filter(region => region.health === health));
-  return createElement("div", {class: "tiles"}, byHealth.map(region =>
-    createElement("a", {href: formatRoute("region", region.name), class: LEVELS_BY_HEALTH[region.health]},
-      createElement("strong", {}, region.name), createHealthBadge(region),
-      createElement("span", {class: "note"}, `${formatLatency(region)} · ${formatMissedCount(region)} missed`))));
+  return createTiles(regions, region => formatRoute("region", region.name),
+    region => `${formatLatency(region)} · ${formatMissedCount(region)} missed`);
+}
+
+function createAreaSection(title, regions, isShown) {
+  const areas = regions.flatMap(region => region.areas.filter(isShown).map(area => ({...area, region: region.name})));
+  return areas.length > 0 && createSection(title, createTiles(areas, area => formatRoute("region", area.region), area =>
+    [formatLatency(area), `${formatNumber(area.recent_missed_count)} missed in the last minute`, ...area.problem_kinds.map(formatEnum)].join(" · ")));
 }
 
 export function renderOverview(status) {
@@ -78,6 +89,7 @@ export function renderOverview(status) {
     createProblemSection(status.problems),
     createLateCauseSection(status),
     createSection("Regions", status.regions.length > 0 ? createRegionTiles(status.regions) : createNote("None.")),
+    createAreaSection("Affected areas", status.regions, area => area.problem_kinds.length + area.recent_missed_count > 0),
     createColumns(
       status.timing && createSection("Worst cycle latency", createLatencyChart(status.timing.deadline_us)),
       createSection("Latest changes", createChangeTable(changes))),
@@ -104,9 +116,11 @@ export async function renderRegion(status, name) {
         [`Among the cluster's last ${formatCount(status.changes.length, "change")}`]: createList(status.changes.filter(change => change.regions.includes(name))
           .slice(-RECENT_CHANGE_COUNT).reverse().map(change => createLink("change", change.id))),
       }))),
+    createAreaSection("Areas", [region], () => true),
     createSection("Data flow", createGraph(components)),
     createSection("Substations", createTable(substations.toSorted((first, second) => isAffected(second) - isAffected(first)), {
       Substation: substation => createLink("substation", substation.name, name),
+      ...(region.areas.length > 0 && {Area: substation => substation.group}),
       Inputs: createSubstationBadge,
       "Missed in the last minute": substation => formatRecentMisses([substation]),
       "Command from": substation => createLink("component", substation.command_from, name),

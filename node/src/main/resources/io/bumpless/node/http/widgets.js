@@ -63,10 +63,14 @@ function createSubjectLinks({region, subjects, subject_count}) {
   return links.length > 0 && [createList(links), subject_count > links.length && ` and ${formatNumber(subject_count - links.length)} more`];
 }
 
+function formatAreas({areas, area_count}) {
+  return area_count > 0 && (area_count === 1 ? `, area ${areas[0]}` : `, ${formatNumber(area_count)} areas`);
+}
+
 export function createProblemSection(problems) {
   return problems.length > 0 && createSection("Problems", createTable(problems, {
     Problem: problem => createBadge(problem.kind, problem.severity),
-    Region: problem => problem.region && createLink("region", problem.region),
+    Region: problem => problem.region && [createLink("region", problem.region), formatAreas(problem)],
     Cause: problem => createElement("span", {class: "prose"}, problem.description.split("`")
       .map((text, index) => index % 2 === 1 ? createElement("code", {}, text) : text)),
     Affects: createSubjectLinks,

@@ -113,6 +113,16 @@ final class FakeManager {
                                 TIMING.getTickAt(NOW_US) - 200, TIMING.getTickAt(NOW_US) - 100, 1)
                             : HistoryStatus.EMPTY))
             .toList();
+    List<ClusterStatus.Area> areas =
+        List.of(
+            new ClusterStatus.Area("north", 10, ClusterStatus.Health.HEALTHY, List.of(), 9_000, 0),
+            new ClusterStatus.Area(
+                "south",
+                10,
+                ClusterStatus.Health.DEGRADED,
+                List.of(Problem.Kind.STEPS_FAILING),
+                9_000,
+                0));
     List<ClusterStatus.Region> regions =
         IntStream.range(0, 20)
             .mapToObj(
@@ -129,7 +139,8 @@ final class FakeManager {
                         ClusterStatus.Health.DEGRADED,
                         index != 3,
                         index,
-                        0))
+                        0,
+                        index == 1 ? areas : List.of()))
             .toList();
     ChangeStatus.Transfer transfer =
         new ChangeStatus.Transfer("estimator", "worker-1", false, 1 << 29, 1L << 31);
@@ -147,7 +158,9 @@ final class FakeManager {
                 "region-1",
                 List.of("estimator"),
                 2,
-                ""));
+                "",
+                List.of("south"),
+                1));
     return new ClusterStatus(
         "manager-0",
         NOW_US,

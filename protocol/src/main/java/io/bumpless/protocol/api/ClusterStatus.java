@@ -2,6 +2,7 @@ package io.bumpless.protocol.api;
 
 import io.bumpless.model.NodeRole;
 import io.bumpless.model.Timing;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -32,11 +33,12 @@ public record ClusterStatus(
     UNAVAILABLE;
 
     public static Health fromProblems(List<Problem> problems) {
+      return fromSeverities(problems.stream().map(Problem::severity).toList());
+    }
+
+    public static Health fromSeverities(Collection<Problem.Severity> severities) {
       Problem.Severity worst =
-          problems.stream()
-              .map(Problem::severity)
-              .max(Comparator.naturalOrder())
-              .orElse(Problem.Severity.NOTICE);
+          severities.stream().max(Comparator.naturalOrder()).orElse(Problem.Severity.NOTICE);
       return switch (worst) {
         case NOTICE -> HEALTHY;
         case WARNING -> DEGRADED;
@@ -80,6 +82,7 @@ public record ClusterStatus(
    * @param missedCycleCounter rises with each miss while one manager leads, and stays when groups
    *     join or leave the region
    * @param recentMissedCount its missed cycles in the last minute
+   * @param areas empty unless it has several input groups
    */
   public record Region(
       String name,
@@ -93,5 +96,22 @@ public record ClusterStatus(
       Health health,
       boolean isMissedCountKnown,
       long missedCycleCounter,
+      long recentMissedCount,
+      List<Area> areas) {}
+
+  /**
+   * One input group of a region that has several, with the components that only its commands depend
+   * on, or that depend only on its inputs.
+   *
+   * @param name that of the group
+   * @param problemKinds the most severe first
+   * @param recentMissedCount its missed cycles in the last minute
+   */
+  public record Area(
+      String name,
+      int substationCount,
+      Health health,
+      List<Problem.Kind> problemKinds,
+      long latencyUs,
       long recentMissedCount) {}
 }

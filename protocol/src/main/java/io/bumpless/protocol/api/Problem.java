@@ -9,6 +9,8 @@ import java.util.List;
  * @param subjects the first few of the {@code subjectCount} components, substations, groups or
  *     nodes
  * @param description the cause for the first subject, and the remedy if an operator must act
+ * @param areas the first few of the {@code areaCount} {@link ClusterStatus.Area areas} of the
+ *     subjects
  */
 public record Problem(
     Kind kind,
@@ -16,7 +18,20 @@ public record Problem(
     String region,
     List<String> subjects,
     int subjectCount,
-    String description) {
+    String description,
+    List<String> areas,
+    int areaCount) {
+
+  /** Creates a problem that belongs to no area. */
+  public Problem(
+      Kind kind,
+      Severity severity,
+      String region,
+      List<String> subjects,
+      int subjectCount,
+      String description) {
+    this(kind, severity, region, subjects, subjectCount, description, List.of(), 0);
+  }
 
   /** In ascending order. */
   public enum Severity {
@@ -69,8 +84,16 @@ public record Problem(
 
   /** Returns one line, without the stack trace that {@code description} may contain. */
   public String formatSummary() {
-    return (region.isEmpty() ? "" : "region " + region + ": ")
+    return (region.isEmpty() ? "" : "region " + region + formatAreas() + ": ")
         + description.lines().findFirst().orElse("")
         + (subjectCount > 1 ? " (and " + (subjectCount - 1) + " more)" : "");
+  }
+
+  private String formatAreas() {
+    return switch (areaCount) {
+      case 0 -> "";
+      case 1 -> ", area " + areas.getFirst();
+      default -> ", " + areaCount + " areas";
+    };
   }
 }
