@@ -3,6 +3,7 @@ package io.bumpless.manager;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.bumpless.manager.state.LogEntry;
 import io.bumpless.model.SubstationSpec;
 import io.bumpless.model.plan.FieldEdit;
 import io.bumpless.protocol.GatewayReport;
@@ -24,6 +25,20 @@ class HealthTest {
     assertThat(getStatus().problems()).isEmpty();
     assertThat(getRegion().health()).isEqualTo(ClusterStatus.Health.HEALTHY);
     assertThat(checkSafeToStop("gateway-0").isSafe()).isTrue();
+  }
+
+  @Test
+  void formerHostAndItsSuccessorAreOneReplica() {
+    fixture.log.isLost = entry -> entry instanceof LogEntry.Maintain;
+    fixture.network.getComponent("filter-0").nodes = List.of("worker-2", "worker-3");
+    fixture.applyChange("move");
+
+    fixture.workers.get(1).transferring.add("filter-0");
+    fixture.workers.get(3).transferring.add("filter-0");
+    fixture.runSeconds(1);
+
+    assertThat(fixture.getHosts("filter-0")).hasSize(4);
+    assertThat(getProblem(Problem.Kind.REPLICA_MISSING).subjects()).containsExactly("filter-0");
   }
 
   @Test

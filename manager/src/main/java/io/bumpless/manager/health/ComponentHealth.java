@@ -30,8 +30,13 @@ public record ComponentHealth(DeployedComponent component, Observation observati
     return problems.toList();
   }
 
+  /** During a move, a former host and its successor stand for the same replica. */
   boolean isDegraded() {
-    return component.hosting().hosts().stream().filter(this::isRecoveredAndConfirmed).count()
+    return component.hosting().hosts().stream()
+            .filter(this::isRecoveredAndConfirmed)
+            .map(component.hosting()::getReplicaIndex)
+            .distinct()
+            .count()
         < component.spec().replicas();
   }
 
