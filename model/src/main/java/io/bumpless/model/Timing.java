@@ -14,6 +14,11 @@ public record Timing(int rateHz, long deadlineUs, long inputWaitUs) {
 
   private static final int MIN_WINDOW_TICKS = 4;
 
+  /** No deadline lets a gateway hold a command for longer. */
+  public static final long MAX_COMMAND_HOLD_US = 2_000;
+
+  private static final int MIN_HOLDS_PER_DEADLINE = 50;
+
   /** Returns the tick that contains {@code unixUs}. */
   public long getTickAt(long unixUs) {
     return unixUs * rateHz / MICROSECONDS_PER_SECOND;
@@ -27,6 +32,16 @@ public record Timing(int rateHz, long deadlineUs, long inputWaitUs) {
   /** Returns the count of ticks that cover {@code durationUs}. */
   public long countTicks(long durationUs) {
     return Math.ceilDiv(durationUs * rateHz, MICROSECONDS_PER_SECOND);
+  }
+
+  /** Returns for how long a gateway may hold a command, to send it together with others. */
+  public long computeMaxCommandHoldUs() {
+    return Math.min(MAX_COMMAND_HOLD_US, deadlineUs / MIN_HOLDS_PER_DEADLINE);
+  }
+
+  /** Returns the time from the start of a tick after which no timely command is held. */
+  public long computeCommandHoldEndUs() {
+    return deadlineUs - deadlineUs / 4;
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.bumpless.simulator;
 
+import static io.bumpless.model.plan.Fragments.HOP_US;
 import static io.bumpless.simulator.NetworkGenerator.TIMING;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,6 +15,8 @@ import io.bumpless.model.placement.Placement;
 import io.bumpless.protocol.StreamMessage;
 import io.bumpless.runtime.simulation.SimulatedNetwork;
 import io.bumpless.runtime.simulation.Simulation;
+import io.bumpless.runtime.trace.EventKind;
+import io.bumpless.runtime.trace.Tracer;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
@@ -37,6 +40,8 @@ class ResponseTimeBoundTest {
   /** With the turns at both ends, a hop takes at most the 0.2 ms that the analysis allows. */
   private static final SimulatedNetwork.Conditions HOPS =
       new SimulatedNetwork.Conditions(150_000, 190_000, 0, 0);
+
+  private record Cycle(String substation, long tick) {}
 
   @Test
   void noCycleExceedsItsBoundAndTheMedianBoundIsTight() {
@@ -73,6 +78,7 @@ class ResponseTimeBoundTest {
     simulation.runFor(Duration.ofMillis(400));
     feed.drainCycles();
 
+    Map<Cycle, Long> readyTimesUs = readCommandTimesUs(simulation, topology);
     long worstUs = 0;
     for (CycleResult result : feed.getResults().values()) {
       if (result.tick() >= firstTick && result.command() != null) {
@@ -83,7 +89,14 @@ class ResponseTimeBoundTest {
                 sealedTimesUs
                     .subMap(result.tick() - MAX_BACKLOG_TICKS, result.tick() + 1)
                     .values());
-        worstUs = Math.max(worstUs, result.command().receivedUs() - sealedUs);
+        // Whether a gateway holds a command depends on the time in the tick, so that is apart.
+        long unheldUs =
+            requireNonNull(readyTimesUs.get(new Cycle(result.substation(), result.tick())))
+                + HOP_US;
+        assertThat(result.command().receivedUs())
+            .as("seed %d", seed)
+            .isLessThanOrEqualTo(unheldUs + TIMING.computeMaxCommandHoldUs());
+        worstUs = Math.max(worstUs, unheldUs - sealedUs);
       }
     }
     long boundUs = computeBoundAfterSealingUs(topology, network);
@@ -100,7 +113,26 @@ class ResponseTimeBoundTest {
             Placement.planInitialNetwork(topology, new Mode(TIMING, network.substations(), tasks))
                 .admission()
                 .criticalPath());
-    return path.deliveredUs() - path.sealedUs();
+    return path.deliveredUs() - path.holdUs() - path.sealedUs();
+  }
+
+  /** Returns when, from the start of its tick, the first gateway had each command's quorum. */
+  private static Map<Cycle, Long> readCommandTimesUs(Simulation simulation, Topology topology) {
+    Map<Cycle, Long> timesUs = new HashMap<>();
+    long originUs = simulation.getUnixUs() - simulation.getNowNs() / 1000;
+    for (String gateway : topology.getNames(NodeRole.GATEWAY)) {
+      Tracer tracer = simulation.getNode(gateway).getTracer();
+      tracer.readEvents(
+          tracer.getFirstIndex(),
+          tracer.publishEvents(),
+          (kind, _, tick, substation, timeNs) -> {
+            if (kind == EventKind.COMMAND_SENT) {
+              long timeUs = originUs + timeNs / 1000 - TIMING.getStartUs(tick);
+              timesUs.merge(new Cycle(substation, tick), timeUs, Math::min);
+            }
+          });
+    }
+    return timesUs;
   }
 
   /** Returns a map that gets, by tick, the time at which the last gateway starts to publish it. */

@@ -163,6 +163,15 @@ public final class CostModel {
     return getGatewayDelayUs(zone, 0) + 2 * HOP_US;
   }
 
+  /**
+   * Returns how long a gateway may hold a command that would otherwise arrive at {@code arrivalUs}.
+   * That ends well before the deadline, so it lowers only a large margin.
+   */
+  static long getCommandHoldUs(Timing timing, long arrivalUs) {
+    return Math.clamp(
+        timing.computeCommandHoldEndUs() + HOP_US - arrivalUs, 0, timing.computeMaxCommandHoldUs());
+  }
+
   /** Returns the longest delay to a gateway outside the {@code skippedCount} farthest zones. */
   private long getGatewayDelayUs(String zone, int skippedCount) {
     return gatewayZones.stream()

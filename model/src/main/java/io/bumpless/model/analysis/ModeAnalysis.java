@@ -187,7 +187,9 @@ final class ModeAnalysis {
       }
     }
     CriticalPath path =
-        last == null ? null : CriticalPath.trace(lastSubstation, costs.getSealedUs(timing), last);
+        last == null
+            ? null
+            : CriticalPath.trace(timing, lastSubstation, costs.getSealedUs(timing), last);
     return new ResponseTimes(timing, margins, loadsUs, isConverged, path);
   }
 }

@@ -22,9 +22,9 @@ class AdmissionTest {
     Admission admission =
         Admission.analyzeChange(TOPOLOGY, EMPTY, createChain(2, 994, 1_994, 2_994));
 
-    // 40 ms of input wait, 5 ms of sealing, 6 ms of steps and three hops of 0.2 ms.
+    // 40 ms of input wait, 5 ms of sealing, 6 ms of steps, three hops of 0.2 ms and a hold of 2 ms.
     assertThat(admission.marginAfterUs())
-        .isEqualTo(100_000 - 51_600 - CostModel.FRAGMENT_OVERHEAD_US);
+        .isEqualTo(100_000 - 53_600 - CostModel.FRAGMENT_OVERHEAD_US);
     assertThat(admission.marginDuringUs()).isEqualTo(admission.marginAfterUs() - 600);
     assertThat(admission.deadlineRefusals()).isEmpty();
     assertThat(admission.warnings()).isEmpty();

@@ -12,9 +12,6 @@ import java.util.concurrent.TimeUnit;
  * any in the last quarter before a deadline, never waits. See journal/gateway-packets.md.
  */
 final class FlushQueue {
-  private static final long MAX_INTERVAL_US = 2_000;
-  private static final int MIN_INTERVALS_PER_DEADLINE = 50;
-
   private final Environment environment;
   private final Queue<Session> sessions = new ArrayDeque<>();
 
@@ -30,11 +27,10 @@ final class FlushQueue {
    * may wait.
    */
   static long getHoldEndUs(Timing timing, long minTick, long maxTick, long lastSentUs, long nowUs) {
-    long deadlineUs = timing.deadlineUs();
-    long endUs = lastSentUs + Math.min(MAX_INTERVAL_US, deadlineUs / MIN_INTERVALS_PER_DEADLINE);
-    return nowUs > timing.getStartUs(maxTick) + deadlineUs
+    long endUs = lastSentUs + timing.computeMaxCommandHoldUs();
+    return nowUs > timing.getStartUs(maxTick) + timing.deadlineUs()
         ? endUs
-        : Math.min(endUs, timing.getStartUs(minTick) + deadlineUs - deadlineUs / 4);
+        : Math.min(endUs, timing.getStartUs(minTick) + timing.computeCommandHoldEndUs());
   }
 
   void addSession(Session session) {
@@ -52,7 +48,7 @@ final class FlushQueue {
       Session session = sessions.remove();
       long remainingUs = session.getHoldEndUs(nowUs) - nowUs;
       // More remains only if the clock has stepped back.
-      if (areCommandsPending && remainingUs > 0 && remainingUs <= MAX_INTERVAL_US) {
+      if (areCommandsPending && remainingUs > 0 && remainingUs <= Timing.MAX_COMMAND_HOLD_US) {
         sessions.add(session);
         startTimer(nowUs, remainingUs);
       } else {

@@ -1,0 +1,9 @@
+# Bug 450: a held command arrived after its bound
+
+**Problem.** Once gateways [coalesced commands](gateway-packets.md), 7 of the first 40 graphs of `ResponseTimeBoundTest` exceeded their bound, by 0.1 to 1.1 ms. The first guess was the narrower placement of that hour, but the
+figures were equal without it. A gateway holds a command for up to 2 ms, and the analysis did not count that.
+
+**Fix.** The bound now includes the hold. A gateway holds nothing in the last quarter of the deadline, so no verdict changes, and only margins over that quarter fall.
+
+The test shifts each cycle to its seal, which a hold that depends on the time in the tick does not allow. Adding 2 ms to every bound would have hidden errors of that size in the workers' part.
+So it compares that part with the time at which the first gateway has the command's quorum, and checks the hold by itself.
