@@ -35,6 +35,14 @@ final class ConsumerCheck {
     this.base = base;
   }
 
+  /** Returns the output of {@code consumer} for each of {@code ticks}, and no verdict. */
+  static Rehearsal.Result computeOutputs(
+      Instance consumer, @Nullable FrozenTables base, List<Rehearsal.TickInputs> ticks) {
+    ConsumerCheck check = new ConsumerCheck(consumer, base);
+    check.runSteps(ticks, null);
+    return new Rehearsal.Result(check.outputs, List.of(), 0, 0, 0, 0, false, null);
+  }
+
   /**
    * Returns the output of {@code consumer} for each of {@code ticks} and {@code controlTicks}.
    * Rehearsed inputs are of later ticks than live ones, and a consumer may reject that mixture. The
@@ -61,28 +69,26 @@ final class ConsumerCheck {
         check.outputs, check.controlOutputs, 0, 0, 0, 0, hasRejected && liveTicks == null, null);
   }
 
-  private void runSteps(List<Rehearsal.TickInputs> ticks, List<Rehearsal.TickInputs> controlTicks) {
-    boolean hasDifference =
-        IntStream.range(0, ticks.size())
-            .anyMatch(index -> !hasSameContent(ticks.get(index), controlTicks.get(index), 0));
+  private void runSteps(
+      List<Rehearsal.TickInputs> ticks, @Nullable List<Rehearsal.TickInputs> controlTicks) {
     try (Fork changed = new Fork(consumer::createComponent, base);
-        Fork control = hasDifference ? new Fork(consumer::createComponent, base) : null) {
+        Fork control = controlTicks == null ? null : new Fork(consumer::createComponent, base)) {
       for (int index = 0; index < ticks.size(); index++) {
-        Value[] samples =
-            findSamples(changed.getComponent(), ticks.get(index), controlTicks.get(index));
+        Rehearsal.TickInputs controlTick = controlTicks == null ? null : controlTicks.get(index);
+        Value[] samples = findSamples(changed.getComponent(), ticks.get(index), controlTick);
         Rehearsal.TickInputs given = replaceInputs(ticks.get(index), samples);
         if (changed.getComponent().classifyInputs(given.inputs()) != ValueKind.PRESENT) {
           outputs.add(new Value());
           continue;
         }
         Fork.Outcome outcome = changed.stepRunningCode(given.tick(), given.inputs());
-        Value controlOutput =
-            control == null
-                ? findOutput(outcome)
-                : stepCounterpart(control, given, replaceInputs(controlTicks.get(index), samples));
         outputs.add(outcome.output());
-        controlOutputs.add(controlOutput == null ? new Value() : controlOutput);
-        steps.add(new Step(index, given, outcome.failure(), controlOutput != null));
+        if (control != null && controlTick != null) {
+          Value controlOutput =
+              stepCounterpart(control, given, replaceInputs(controlTick, samples));
+          controlOutputs.add(controlOutput == null ? new Value() : controlOutput);
+          steps.add(new Step(index, given, outcome.failure(), controlOutput != null));
+        }
       }
     }
   }
@@ -121,13 +127,18 @@ final class ConsumerCheck {
 
   /**
    * Returns samples of the same-tick inputs if a delayed input changes, but would cause no step.
-   * Otherwise, or if {@code consumer} has none, the result is empty.
+   * Otherwise, or if {@code consumer} has none, the result is empty. Without {@code control}, any
+   * present delayed input may have changed.
    */
   private static Value[] findSamples(
-      BoundComponent consumer, Rehearsal.TickInputs given, Rehearsal.TickInputs control) {
+      BoundComponent consumer, Rehearsal.TickInputs given, Rehearsal.@Nullable TickInputs control) {
     int sameTickCount = consumer.getDefinition().inputs().size();
     if (consumer.classifyInputs(given.inputs()) == ValueKind.PRESENT
-        || hasSameContent(given, control, sameTickCount)) {
+        || IntStream.range(sameTickCount, given.inputs().length)
+            .allMatch(
+                input ->
+                    given.inputs()[input].hasSameContent(
+                        control == null ? new Value() : control.inputs()[input]))) {
       return new Value[0];
     }
     try {
@@ -147,19 +158,11 @@ final class ConsumerCheck {
   /** Returns null if {@code counterpart} lacks an input of {@code given}, or its step fails. */
   private static @Nullable Value stepCounterpart(
       Fork fork, Rehearsal.TickInputs given, Rehearsal.TickInputs counterpart) {
-    return hasSameKinds(given, counterpart)
-        ? findOutput(fork.stepRunningCode(given.tick(), counterpart.inputs()))
-        : null;
-  }
-
-  private static @Nullable Value findOutput(Fork.Outcome outcome) {
+    if (!hasSameKinds(given, counterpart)) {
+      return null;
+    }
+    Fork.Outcome outcome = fork.stepRunningCode(given.tick(), counterpart.inputs());
     return outcome.failure() == null ? outcome.output() : null;
-  }
-
-  private static boolean hasSameContent(
-      Rehearsal.TickInputs first, Rehearsal.TickInputs second, int firstInputIndex) {
-    return IntStream.range(firstInputIndex, first.inputs().length)
-        .allMatch(input -> first.inputs()[input].hasSameContent(second.inputs()[input]));
   }
 
   private static boolean hasSameKinds(Rehearsal.TickInputs first, Rehearsal.TickInputs second) {

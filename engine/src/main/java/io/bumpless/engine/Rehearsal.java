@@ -6,6 +6,7 @@ import io.bumpless.engine.state.FrozenTables;
 import io.bumpless.engine.state.SnapshotPolicy;
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.Value;
+import io.bumpless.model.ValueKind;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -30,7 +31,8 @@ public final class Rehearsal extends ReferenceCounted {
    * @param differingStepCount steps whose output differs from the running version's
    * @param stepTimeNs CPU time of the slowest step
    * @param digest equal on all workers, unless the code depends on its process or machine
-   * @param needsLiveInputs true if there is no verdict yet: see {@link #runConsumer}
+   * @param isInconclusive true if a consumer has rejected an input, and its verdict needs more
+   *     evidence
    * @param failure why the definition must not be committed, or null
    */
   public record Result(
@@ -40,12 +42,26 @@ public final class Rehearsal extends ReferenceCounted {
       int differingStepCount,
       long stepTimeNs,
       long digest,
-      boolean needsLiveInputs,
+      boolean isInconclusive,
       @Nullable String failure) {
 
     /** Returns the result of a rehearsal that has stepped nothing. */
     public static Result createEmpty(@Nullable String failure) {
       return new Result(List.of(), List.of(), 0, 0, 0, 0, false, failure);
+    }
+
+    /** Returns this result of a screening, which has no control outputs. */
+    Result asScreening() {
+      boolean hasRejected = outputs.stream().anyMatch(output -> output.kind() == ValueKind.FAILED);
+      return new Result(
+          outputs,
+          List.of(),
+          stepCount,
+          differingStepCount,
+          stepTimeNs,
+          digest,
+          hasRejected,
+          failure);
     }
 
     /** Returns this result with the control outputs and the open verdict of {@code check}. */
@@ -57,7 +73,7 @@ public final class Rehearsal extends ReferenceCounted {
           differingStepCount,
           stepTimeNs,
           digest,
-          check.needsLiveInputs,
+          check.isInconclusive,
           failure);
     }
   }
@@ -109,8 +125,24 @@ public final class Rehearsal extends ReferenceCounted {
   }
 
   /**
-   * Like {@link #run}, for an unchanged component whose producers change. It fails if the component
-   * accepts {@code controlTicks}, but none of {@code ticks}.
+   * Like {@link #run}, for an unchanged component whose producers change. If it rejects one of
+   * {@code ticks}, the result is inconclusive, and {@link #runConsumer} decides.
+   *
+   * @param isDownstream true to omit the checks of {@link #run}; the result then counts no steps
+   */
+  public Result screenConsumer(
+      List<TickInputs> ticks, boolean isDownstream, LongSupplier threadCpuNs) {
+    return runAndClose(
+        () ->
+            (isDownstream
+                    ? ConsumerCheck.computeOutputs(candidate.get(), base, ticks)
+                    : RehearsalRun.rehearseUnchanged(candidate.get(), base, ticks, threadCpuNs))
+                .asScreening());
+  }
+
+  /**
+   * Like {@link #screenConsumer}, with a control. It fails if the component accepts {@code
+   * controlTicks}, but none of {@code ticks}.
    *
    * @param liveTicks the same ticks with the recent outputs of the running producers. They matter
    *     only if the component rejects an input, so they may be null at first; the result then says

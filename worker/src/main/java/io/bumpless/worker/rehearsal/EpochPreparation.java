@@ -1,27 +1,30 @@
 package io.bumpless.worker.rehearsal;
 
+import static java.util.Objects.requireNonNull;
+
 import io.bumpless.protocol.PreparationReport;
 import io.bumpless.protocol.WorkerPeerMessage;
+import io.bumpless.protocol.WorkerPeerMessage.RehearsalPass;
 import io.bumpless.protocol.WorkerReport;
 import io.bumpless.worker.replica.Replica;
 import io.bumpless.worker.replica.ReplicaServices;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.List;
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Prepares one epoch on this worker, independently of all others, and says how far it is. */
 final class EpochPreparation {
   private final ReplicaServices services;
   private final ReplicaDirectory replicas;
   private final Runnable onProgress;
-  private final RehearsalExchange exchange;
+  private final Map<RehearsalPass, RehearsalExchange> exchanges;
+  private final Map<RehearsalPass, RehearsalRound> rounds = new EnumMap<>(RehearsalPass.class);
   private final RehearsalResults results = new RehearsalResults();
   private final RevisionTracker revisions;
-  private final Runnable startAction = this::startRound;
+  private final Runnable startAction = this::startRounds;
   private PreparationPlan plan;
-  private @Nullable RehearsalRound round;
 
   /** Whether there is progress that {@link #onProgress} has not announced. */
   private boolean hasNews;
@@ -32,12 +35,17 @@ final class EpochPreparation {
       ReplicaServices services,
       ReplicaDirectory replicas,
       PreparationPlan plan,
-      RehearsalExchange exchange,
+      RehearsalExchange screeningExchange,
       Runnable onProgress) {
     this.services = services;
     this.replicas = replicas;
     this.plan = plan;
-    this.exchange = exchange;
+    exchanges =
+        Map.of(
+            RehearsalPass.SCREENING,
+            screeningExchange,
+            RehearsalPass.CONTROLLED,
+            new RehearsalExchange(services, plan.epoch, RehearsalPass.CONTROLLED));
     this.onProgress = onProgress;
     revisions = new RevisionTracker(plan.epoch);
     services.jobs().scheduleBookkeeping(startAction);
@@ -48,24 +56,31 @@ final class EpochPreparation {
     if (!newPlan.equals(plan)) {
       plan = newPlan;
       revisions.retainRevisions(plan.revisedIds);
-      closeRound();
+      closeRounds();
       services.jobs().scheduleBookkeeping(startAction);
     }
   }
 
   void close() {
     results.isAborted.set(true);
-    closeRound();
+    closeRounds();
   }
 
-  void addOutputs(List<WorkerPeerMessage.RehearsedOutputs> received) {
-    for (WorkerPeerMessage.RehearsedOutputs outputs : received) {
-      if (exchange.markAvailable(outputs.streamId())) {
-        exchange.getSlot(outputs.streamId()).outputs = outputs;
-        if (round != null) {
-          round.releaseConsumers(outputs.streamId());
-        }
-      }
+  /** A request for the controlled pass starts it, so it spreads to every worker upstream. */
+  void handleFetch(String worker, WorkerPeerMessage.FetchRehearsal request) {
+    getExchange(request.pass()).handleFetch(worker, request.streamIds());
+    if (request.pass() == RehearsalPass.CONTROLLED) {
+      results.requestControl();
+      services.jobs().scheduleBookkeeping(startAction);
+    }
+  }
+
+  void handleReply(WorkerPeerMessage.RehearsalReply reply) {
+    RehearsalRound round = rounds.get(reply.pass());
+    if (round == null) {
+      reply.outputs().forEach(getExchange(reply.pass())::addOutputs);
+    } else {
+      round.addOutputs(reply.outputs());
     }
   }
 
@@ -77,7 +92,7 @@ final class EpochPreparation {
       hasNews = true;
       announceIfDecisive();
     }
-    if (round != null) {
+    for (RehearsalRound round : rounds.values()) {
       round.handleReplicaChange(streamId);
     }
   }
@@ -91,9 +106,7 @@ final class EpochPreparation {
             replicas.runBetweenTicks(streamId, () -> handleReplicaChange(replica));
           }
         });
-    if (round != null) {
-      round.checkTimeouts();
-    }
+    rounds.values().forEach(RehearsalRound::checkTimeouts);
   }
 
   PreparationReport createReport() {
@@ -131,18 +144,34 @@ final class EpochPreparation {
     return replica != null && !ReplicaRehearsal.isReady(task, replica);
   }
 
-  private void startRound() {
+  private RehearsalExchange getExchange(RehearsalPass pass) {
+    return requireNonNull(exchanges.get(pass));
+  }
+
+  private void startRounds() {
     if (!results.isAborted.get()) {
-      round =
-          new RehearsalRound(services, replicas, plan, exchange, results, this::announceIfDecisive);
+      rounds.computeIfAbsent(RehearsalPass.SCREENING, this::createRound);
+      if (results.needsControl()) {
+        rounds.computeIfAbsent(RehearsalPass.CONTROLLED, this::createRound);
+      }
     }
   }
 
-  private void closeRound() {
-    if (round != null) {
-      round.close();
-      round = null;
+  private RehearsalRound createRound(RehearsalPass pass) {
+    return new RehearsalRound(
+        services, replicas, plan, getExchange(pass), results, this::handleRoundProgress);
+  }
+
+  private void handleRoundProgress() {
+    if (results.needsControl()) {
+      services.jobs().scheduleBookkeeping(startAction);
     }
+    announceIfDecisive();
+  }
+
+  private void closeRounds() {
+    rounds.values().forEach(RehearsalRound::close);
+    rounds.clear();
   }
 
   /**
@@ -153,7 +182,7 @@ final class EpochPreparation {
     boolean isDone =
         results.getPassedCount() >= plan.tasks.size()
             && revisions.getPreparedCount() == plan.revisedIds.size();
-    boolean isSettled = isDone || (round != null && round.isBlocked());
+    boolean isSettled = isDone || rounds.values().stream().anyMatch(RehearsalRound::isBlocked);
     if (results.hasFailed()
         || (hasNews && !revisions.getFailures().isEmpty())
         || (isSettled && results.getPassedCount() != announcedPassedCount)

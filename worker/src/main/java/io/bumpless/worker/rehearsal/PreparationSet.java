@@ -16,7 +16,10 @@ public final class PreparationSet {
   private final Runnable onProgress;
   private final Map<Long, EpochPreparation> preparationsByEpoch = new TreeMap<>();
 
-  /** Also has the epochs of requests that are ahead of this worker's assignment. */
+  /**
+   * Those of the screenings. It also has the epochs of requests that are ahead of this worker's
+   * assignment.
+   */
   private final Map<Long, RehearsalExchange> exchangesByEpoch = new TreeMap<>();
 
   /** {@code onProgress} runs when a commit or a rollback may have become possible. */
@@ -45,7 +48,11 @@ public final class PreparationSet {
   }
 
   public void handleFetch(String worker, WorkerPeerMessage.FetchRehearsal request) {
-    if (!isObsolete(request.epoch())) {
+    EpochPreparation preparation = preparationsByEpoch.get(request.epoch());
+    if (preparation != null) {
+      preparation.handleFetch(worker, request);
+    } else if (!isObsolete(request.epoch())
+        && request.pass() == WorkerPeerMessage.RehearsalPass.SCREENING) {
       getExchange(request.epoch()).handleFetch(worker, request.streamIds());
     }
   }
@@ -53,7 +60,7 @@ public final class PreparationSet {
   public void handleReply(WorkerPeerMessage.RehearsalReply reply) {
     EpochPreparation preparation = preparationsByEpoch.get(reply.epoch());
     if (preparation != null) {
-      preparation.addOutputs(reply.outputs());
+      preparation.handleReply(reply);
     }
   }
 
@@ -95,6 +102,8 @@ public final class PreparationSet {
   }
 
   private RehearsalExchange getExchange(long epoch) {
-    return exchangesByEpoch.computeIfAbsent(epoch, _ -> new RehearsalExchange(services, epoch));
+    return exchangesByEpoch.computeIfAbsent(
+        epoch,
+        _ -> new RehearsalExchange(services, epoch, WorkerPeerMessage.RehearsalPass.SCREENING));
   }
 }

@@ -61,7 +61,7 @@ final class RehearsalBatch {
             new WorkerPeerMessage.RehearsedOutputs(
                 entry.rehearsal().getTask().streamId(),
                 copyPayloads(result.outputs()),
-                copyPayloads(result.controlOutputs()));
+                entry.rehearsal().hasControl() ? copyPayloads(result.controlOutputs()) : List.of());
       }
     }
   }

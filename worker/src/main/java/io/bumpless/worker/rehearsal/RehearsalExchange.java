@@ -16,8 +16,8 @@ import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rehearsed outputs of one epoch, shared between workers. A component is rehearsed on what its
- * new producers compute, because their payloads may differ from the running versions'.
+ * The rehearsed outputs of one epoch and pass, shared between workers. A component is rehearsed on
+ * what its new producers compute, because their payloads may differ from the running versions'.
  */
 final class RehearsalExchange {
   /** The outputs of one component. The compute lane reads them, and writes those it computes. */
@@ -38,11 +38,17 @@ final class RehearsalExchange {
 
   private final ReplicaServices services;
   private final long epoch;
+  private final WorkerPeerMessage.RehearsalPass pass;
   private final Int2ObjectHashMap<Slot> slotsByStream = new Int2ObjectHashMap<>();
 
-  RehearsalExchange(ReplicaServices services, long epoch) {
+  RehearsalExchange(ReplicaServices services, long epoch, WorkerPeerMessage.RehearsalPass pass) {
+    this.pass = pass;
     this.services = services;
     this.epoch = epoch;
+  }
+
+  boolean isScreening() {
+    return pass == WorkerPeerMessage.RehearsalPass.SCREENING;
   }
 
   Slot getSlot(int streamId) {
@@ -62,6 +68,15 @@ final class RehearsalExchange {
     return isNew;
   }
 
+  /** Takes a peer's outputs. Returns false if this worker has others, or will compute them. */
+  boolean addOutputs(WorkerPeerMessage.RehearsedOutputs outputs) {
+    boolean isNew = markAvailable(outputs.streamId());
+    if (isNew) {
+      getSlot(outputs.streamId()).outputs = outputs;
+    }
+    return isNew;
+  }
+
   /** Asks the hosts of the unavailable ones of {@code streamIds} for their outputs. */
   void fetchOutputs(Collection<Integer> streamIds) {
     Map<String, List<Integer>> streamIdsByHost = new TreeMap<>();
@@ -78,7 +93,7 @@ final class RehearsalExchange {
             services
                 .environment()
                 .transport()
-                .send(host, new WorkerPeerMessage.FetchRehearsal(epoch, ids)));
+                .send(host, new WorkerPeerMessage.FetchRehearsal(epoch, pass, ids)));
   }
 
   void handleFetch(String worker, List<Integer> streamIds) {
@@ -128,7 +143,7 @@ final class RehearsalExchange {
               worker,
               trafficClass,
               new WorkerPeerMessage.RehearsalReply(
-                  epoch, List.copyOf(outputs.subList(start, end))));
+                  epoch, pass, List.copyOf(outputs.subList(start, end))));
     }
   }
 }

@@ -18,6 +18,7 @@ final class RehearsalResults {
   private final IntHashSet checkedIds = new IntHashSet();
   private final Map<Integer, WorkerReport.Rehearsal> reportsByStream = new TreeMap<>();
   private WorkerReport.@Nullable Failure failure;
+  private boolean needsControl;
 
   void addResult(RehearsalTask task, Rehearsal.Result result) {
     if (result.failure() != null) {
@@ -35,6 +36,15 @@ final class RehearsalResults {
               result.stepTimeNs(),
               result.digest()));
     }
+  }
+
+  /** A consumer, here or on another worker, has rejected an input in the screening. */
+  void requestControl() {
+    needsControl = true;
+  }
+
+  boolean needsControl() {
+    return needsControl;
   }
 
   boolean hasPassed(RehearsalTask task) {

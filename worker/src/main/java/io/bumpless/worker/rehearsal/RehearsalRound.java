@@ -3,6 +3,7 @@ package io.bumpless.worker.rehearsal;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.protocol.Epoch;
+import io.bumpless.protocol.WorkerPeerMessage;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Scheduler;
 import io.bumpless.worker.replica.Replica;
@@ -19,9 +20,9 @@ import java.util.TreeSet;
 import org.agrona.collections.IntArrayList;
 
 /**
- * Runs the tasks of one {@link PreparationPlan}, in batches. A task starts once its producers'
- * outputs are available, its live inputs have arrived and its replica is ready. Each event visits
- * only the tasks that waited for it.
+ * Runs one pass over the tasks of a {@link PreparationPlan}, in batches. A task starts once its
+ * producers' outputs are available, its live inputs have arrived and its replica is ready. Each
+ * event visits only the tasks that waited for it.
  */
 final class RehearsalRound {
   /** The second batch keeps the lane busy while the event loop runs a tick. */
@@ -93,8 +94,13 @@ final class RehearsalRound {
     return runningBatchCount == 0 && readyTasks.isEmpty() && !blockedTasksByStream.isEmpty();
   }
 
-  /** The outputs of {@code producerId} have become available. */
-  void releaseConsumers(int producerId) {
+  void addOutputs(List<WorkerPeerMessage.RehearsedOutputs> received) {
+    received.stream()
+        .filter(exchange::addOutputs)
+        .forEach(outputs -> releaseConsumers(outputs.streamId()));
+  }
+
+  private void releaseConsumers(int producerId) {
     IntArrayList taskIndexes = plan.consumersByProducer.get(producerId);
     for (int position = 0; taskIndexes != null && position < taskIndexes.size(); position++) {
       missingInputCounts[taskIndexes.getInt(position)]--;
@@ -126,8 +132,11 @@ final class RehearsalRound {
   }
 
   private void enqueueIfComplete(int taskIndex) {
-    if (missingInputCounts[taskIndex] == 0 && !results.hasPassed(plan.tasks.get(taskIndex))) {
-      enqueueTask(plan.tasks.get(taskIndex));
+    RehearsalTask task = plan.tasks.get(taskIndex);
+    boolean isFinished =
+        results.hasPassed(task) && (!task.sharesOutputs() || exchange.isAvailable(task.streamId()));
+    if (missingInputCounts[taskIndex] == 0 && !isFinished) {
+      enqueueTask(task);
     }
   }
 
@@ -194,7 +203,14 @@ final class RehearsalRound {
             task,
             replica,
             chooseFirstTick(task, replica),
-            new ReplicaRehearsal.Sources(slotsByInput, live, running != null)),
+            new ReplicaRehearsal.Sources(
+                slotsByInput,
+                live,
+                exchange.isScreening()
+                    ? ReplicaRehearsal.Evidence.CHANGED
+                    : running == null
+                        ? ReplicaRehearsal.Evidence.CONTROL
+                        : ReplicaRehearsal.Evidence.RUNNING)),
         fillsSlot ? exchange.getSlot(task.streamId()) : null);
     if (fillsSlot) {
       releaseConsumers(task.streamId());
@@ -227,10 +243,12 @@ final class RehearsalRound {
     runningBatchCount--;
     batch.forEachResult(
         (task, result) -> {
-          if (result.needsLiveInputs()) {
-            repeatWithRunningInputs(task);
-          } else {
+          if (!result.isInconclusive()) {
             results.addResult(task, result);
+          } else if (exchange.isScreening()) {
+            results.requestControl();
+          } else {
+            repeatWithRunningInputs(task);
           }
         });
     exchange.publishOutputs(batch.listSharedStreamIds());

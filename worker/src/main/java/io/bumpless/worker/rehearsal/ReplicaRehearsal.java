@@ -27,12 +27,24 @@ final class ReplicaRehearsal {
    * Where the inputs come from.
    *
    * @param live null if the task reads no live input
-   * @param hasRunningInputs true if {@code live} also has the task's running inputs
    */
   record Sources(
       Map<Integer, RehearsalExchange.Slot> slotsByInput,
       @Nullable RecentInputs live,
-      boolean hasRunningInputs) {}
+      Evidence evidence) {}
+
+  /**
+   * What an unchanged component is stepped on. Each level is needed only if it rejects an input at
+   * the previous one.
+   */
+  enum Evidence {
+    /** The rehearsed inputs. */
+    CHANGED,
+    /** Also what the producers compute without the change. */
+    CONTROL,
+    /** Also the inputs that it has recently read in operation. */
+    RUNNING
+  }
 
   private final RehearsalTask task;
   private final Sources sources;
@@ -92,6 +104,10 @@ final class ReplicaRehearsal {
     return wcetUs;
   }
 
+  boolean hasControl() {
+    return sources.evidence() != Evidence.CHANGED;
+  }
+
   RehearsalTask getTask() {
     return task;
   }
@@ -107,13 +123,19 @@ final class ReplicaRehearsal {
     if (task.kind() == RehearsalTask.Kind.EDITED) {
       return HeapGuard.callGuarded(() -> opened.run(ticks, threadCpuNs));
     }
+    boolean isDownstream = task.kind() != RehearsalTask.Kind.INTERMEDIATE;
+    if (sources.evidence() == Evidence.CHANGED) {
+      return HeapGuard.callGuarded(() -> opened.screenConsumer(ticks, isDownstream, threadCpuNs));
+    }
     return HeapGuard.callGuarded(
         () ->
             opened.runConsumer(
                 ticks,
-                sources.hasRunningInputs() ? createTicks(task.runningInputIds(), null) : null,
+                sources.evidence() == Evidence.RUNNING
+                    ? createTicks(task.runningInputIds(), null)
+                    : null,
                 createTicks(task.inputIds(), WorkerPeerMessage.RehearsedOutputs::controlPayloads),
-                task.kind() != RehearsalTask.Kind.INTERMEDIATE,
+                isDownstream,
                 threadCpuNs));
   }
 
