@@ -179,7 +179,9 @@ class DegradedNodesTest {
 
     assertThat(cluster.getChange("swap").reason())
         .isEqualTo("filter-0 on worker-0 is loading or rehearsing");
-    cluster.awaitState("swap", ChangeState.APPLIED);
+    assertThat(cluster.awaitState("swap", ChangeState.APPLIED).warnings())
+        .contains(
+            "it was committed with reduced redundancy: filter-0 on worker-0 is loading or rehearsing");
   }
 
   @Test

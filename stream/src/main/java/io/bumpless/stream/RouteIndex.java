@@ -1,9 +1,12 @@
 package io.bumpless.stream;
 
 import io.bumpless.protocol.StreamRoute;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,9 +37,29 @@ public final class RouteIndex {
     }
   }
 
-  /** Returns true if {@code streamId} has equal routes, or none, in both indexes. */
-  public boolean hasSameRoute(RouteIndex other, int streamId) {
-    return equals(other) || Objects.equals(findRoute(streamId), other.findRoute(streamId));
+  /** Returns the streams that have another route, or none, in one of the two indexes. */
+  public IntHashSet findChangedStreams(RouteIndex previous) {
+    IntHashSet streamIds = new IntHashSet();
+    if (!equals(previous)) {
+      // Thousands of streams share a few routes, so each pair is compared once.
+      Map<StreamRoute, StreamRoute> equalRoutes = new IdentityHashMap<>();
+      routesByStream.forEachInt(
+          (streamId, route) -> {
+            StreamRoute old = previous.findRoute(streamId);
+            if (Objects.equals(equalRoutes.getOrDefault(route, route), old)) {
+              equalRoutes.put(route, old);
+            } else {
+              streamIds.add(streamId);
+            }
+          });
+      previous.routesByStream.forEachInt(
+          (streamId, _) -> {
+            if (!routesByStream.containsKey(streamId)) {
+              streamIds.add(streamId);
+            }
+          });
+    }
+    return streamIds;
   }
 
   @Nullable StreamRoute findRoute(int streamId) {

@@ -20,19 +20,6 @@ import org.jspecify.annotations.Nullable;
  * <p>Everything here is soft state that the senders repeat; only sealed records count.
  */
 final class ActivationParticipant {
-  /** The attempt, the votes and the go. Each is sealed before the next can be announced. */
-  private static final int STEP_COUNT = 3;
-
-  /** A step has an announcement, two rounds, and the message to the other groups. */
-  private static final int HOPS_PER_STEP = 4;
-
-  /** What a step takes besides its link delays. */
-  private static final long STEP_OVERHEAD_US = 5_000;
-
-  /** The lead doubles after each no-go, until it has reached both of these. */
-  private static final int MAX_LEAD_TICKS = 80;
-
-  private static final long MAX_LEAD_US = 4_000_000;
 
   private final int groupId;
   private final DecidedLog log;
@@ -136,10 +123,15 @@ final class ActivationParticipant {
           STEP_COUNT * timing.countTicks(stepUs) + ActivationRules.DECISION_LEAD_TICKS;
       long maxLeadTicks = Math.max(MAX_LEAD_TICKS, timing.countTicks(MAX_LEAD_US));
       long leadTicks =
-          Math.min(maxLeadTicks, firstLeadTicks << Math.min(state.noGoCount(), Integer.SIZE));
+          ActivationLead.countTicks(
+              timing,
+              members.getMaxDelayNs() / 1000,
+              request.scopeGroupIds().length,
+              state.noGoCount());
       long lagTicks = Math.max(0, presentTick.getAsLong() - tick);
       // A group that is far behind catches up first. An incomplete tick lags by its input wait.
-      if (lagTicks > timing.countTicks(timing.inputWaitUs()) + maxLeadTicks) {
+      if (lagTicks
+          > timing.countTicks(timing.inputWaitUs()) + ActivationLead.countMaxTicks(timing)) {
         return null;
       }
       Epoch epoch =

@@ -70,7 +70,7 @@ public final class ChangeScheduler {
    * Commits the prepared change {@code changeId}, or rolls it back if it is invalid together with
    * changes of other regions that were committed first.
    */
-  public void proposeCommit(String changeId, String user) {
+  public void proposeCommit(String changeId, String user, List<String> warnings) {
     DesiredState desired = context.getState().getDesired();
     Transition transition = requireNonNull(desired.findTransition(changeId));
     context
@@ -81,7 +81,8 @@ public final class ChangeScheduler {
     List<String> errors =
         committingEpochs.add(transition.epoch()) ? validateCommits(transition) : List.of();
     if (errors.isEmpty()) {
-      context.propose(new LogEntry.Commit(transition.epoch(), context.createOrigin(user)));
+      context.propose(
+          new LogEntry.Commit(transition.epoch(), context.createOrigin(user), warnings));
     } else {
       committingEpochs.remove(transition.epoch());
       context.propose(

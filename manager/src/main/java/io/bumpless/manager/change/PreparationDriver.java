@@ -6,6 +6,7 @@ import io.bumpless.manager.state.Change;
 import io.bumpless.manager.state.LogEntry;
 import io.bumpless.manager.state.Transition;
 import io.bumpless.protocol.api.ChangeState;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -73,11 +74,13 @@ final class PreparationDriver extends ChangeDriver {
       propose(new LogEntry.Hold(transition.epoch(), preparation.getRehearsals()));
       return;
     }
-    if (straggler != null && straggler.kind() != Straggler.Kind.PLAN_COPY) {
-      LOGGER.warn("Change {} goes on with less redundancy: {}", change.getId(), straggler.reason());
-    }
+    List<String> warnings =
+        straggler == null || straggler.kind() == Straggler.Kind.PLAN_COPY
+            ? List.of()
+            : List.of("it was committed with reduced redundancy: " + straggler.reason());
+    warnings.forEach(warning -> LOGGER.warn("Change {}: {}", change.getId(), warning));
     pause(PROPOSAL_RETRY_NS);
-    scheduler.proposeCommit(change.getId(), change.decision().user());
+    scheduler.proposeCommit(change.getId(), change.decision().user(), warnings);
   }
 
   /** A revert has run before and may be urgent, so it needs no second rehearsal. */

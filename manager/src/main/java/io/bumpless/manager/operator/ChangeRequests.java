@@ -87,7 +87,7 @@ final class ChangeRequests {
         context -> {
           if (getChange(context, id).state() == ChangeState.HELD) {
             checkCommit(context, getChange(context, id), user);
-            leaders.get().getChanges().proposeCommit(id, user);
+            leaders.get().getChanges().proposeCommit(id, user, List.of());
           }
           return waitForChange(context, id, change -> change.state() != ChangeState.HELD)
               .thenApply(

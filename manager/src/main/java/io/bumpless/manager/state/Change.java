@@ -15,6 +15,7 @@ import io.bumpless.protocol.api.RevertRequest;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param request null for a revert, and once the change has finished
  * @param decision who committed or aborted the change
  * @param regionNames the regions of its scope, once it is planned
- * @param warnings those of its plan
+ * @param warnings those of its plan and its commit
  */
 public record Change(
     Submission submission,
@@ -287,6 +288,12 @@ public record Change(
 
   Change withState(ChangeState newState, Origin newDecision) {
     return new Change(submission, request, newState, newDecision, result, regionNames, warnings);
+  }
+
+  Change withCommit(Origin newDecision, List<String> addedWarnings) {
+    List<String> allWarnings = Stream.concat(warnings.stream(), addedWarnings.stream()).toList();
+    return new Change(
+        submission, request, ChangeState.COMMITTED, newDecision, result, regionNames, allWarnings);
   }
 
   Change withPreparation(LogEntry.Prepare prepare) {

@@ -200,11 +200,11 @@ public final class ClusterState {
                     addHeldRehearsals(hold.rehearsals());
                     changes.update(change.withState(ChangeState.HELD, change.decision()));
                   });
-      case LogEntry.Commit(long epoch, Origin origin) ->
+      case LogEntry.Commit(long epoch, Origin origin, List<String> warnings) ->
           findRunning(epoch, ChangeState.PREPARING, ChangeState.HELD)
               .filter(change -> !administration.isFrozenFor(change))
               .filter(change -> administration.isApprovedBy(change, origin.user()))
-              .ifPresent(change -> changes.update(change.withState(ChangeState.COMMITTED, origin)));
+              .ifPresent(change -> changes.update(change.withCommit(origin, warnings)));
       case LogEntry.Apply apply ->
           findRunning(apply.epoch().number(), ChangeState.COMMITTED)
               .ifPresent(change -> finishApplied(index, change, apply));

@@ -84,8 +84,12 @@ public sealed interface LogEntry {
   /** Leaves the prepared change of {@code epoch} to an operator's decision. */
   record Hold(long epoch, List<ChangeStatus.Rehearsal> rehearsals) implements LogEntry {}
 
-  /** From this entry on, the change of {@code epoch} only rolls forward. */
-  record Commit(long epoch, Origin origin) implements LogEntry {}
+  /**
+   * From this entry on, the change of {@code epoch} only rolls forward.
+   *
+   * @param warnings the replicas that it did not wait for
+   */
+  record Commit(long epoch, Origin origin, @Since(4) List<String> warnings) implements LogEntry {}
 
   /**
    * Every group in the scope has sealed the go for {@code epoch}.

@@ -1,16 +1,10 @@
 package io.bumpless.worker.fragment;
 
-import static java.util.Objects.requireNonNull;
-
 import io.bumpless.protocol.WorkerAssignment;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.function.LongPredicate;
-import org.jgrapht.alg.util.UnionFind;
+import org.agrona.collections.Int2ObjectHashMap;
 
 /**
  * Fragment plans that share components, usually the successive epochs of one fragment. A group is
@@ -23,29 +17,50 @@ public record FragmentGroup(List<Integer> streamIds, List<WorkerAssignment.Fragm
   /** Returns the groups of {@code plans}, and of the {@code streamIds} that are in none of them. */
   public static List<FragmentGroup> partition(
       List<Integer> streamIds, List<WorkerAssignment.FragmentPlan> plans) {
-    Set<Integer> allIds = new LinkedHashSet<>(streamIds);
-    plans.forEach(plan -> allIds.addAll(plan.streamIds()));
-    UnionFind<Integer> sets = new UnionFind<>(allIds);
+    Int2ObjectHashMap<FragmentGroup> groupsByStream = new Int2ObjectHashMap<>();
+    List<FragmentGroup> groups = new ArrayList<>();
     for (WorkerAssignment.FragmentPlan plan : plans) {
-      plan.streamIds().forEach(streamId -> sets.union(plan.streamIds().getFirst(), streamId));
+      FragmentGroup group = groupsByStream.get(plan.streamIds().getFirst());
+      if (group == null) {
+        group = new FragmentGroup(new ArrayList<>(), new ArrayList<>());
+        groups.add(group);
+      }
+      group.addPlan(plan, groupsByStream);
     }
-    Map<Integer, FragmentGroup> groupsByRoot = new LinkedHashMap<>();
-    for (int streamId : allIds) {
-      groupsByRoot
-          .computeIfAbsent(
-              sets.find(streamId), _ -> new FragmentGroup(new ArrayList<>(), new ArrayList<>()))
-          .streamIds
-          .add(streamId);
+    groups.removeIf(group -> group.plans.isEmpty());
+    for (Integer streamId : streamIds) {
+      if (!groupsByStream.containsKey(streamId)) {
+        groups.add(new FragmentGroup(List.of(streamId), List.of()));
+      }
     }
-    for (WorkerAssignment.FragmentPlan plan : plans) {
-      requireNonNull(groupsByRoot.get(sets.find(plan.streamIds().getFirst()))).plans.add(plan);
-    }
-    return List.copyOf(groupsByRoot.values());
+    return groups;
   }
 
-  /** Returns true if one of the plans starts or ends with an epoch that {@code filter} accepts. */
-  public boolean switchesIn(LongPredicate filter) {
-    return plans.stream()
-        .anyMatch(plan -> filter.test(plan.firstEpoch()) || filter.test(plan.endEpoch()));
+  /** Returns true if one of the plans starts or ends with one of {@code epochs}. */
+  public boolean switchesIn(Set<Long> epochs) {
+    for (WorkerAssignment.FragmentPlan plan : plans) {
+      if (epochs.contains(plan.firstEpoch()) || epochs.contains(plan.endEpoch())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Adds {@code plan}, and empties into this group every other that shares a component with it. */
+  @SuppressWarnings("ReferenceEquality")
+  private void addPlan(
+      WorkerAssignment.FragmentPlan plan, Int2ObjectHashMap<FragmentGroup> groupsByStream) {
+    for (Integer streamId : plan.streamIds()) {
+      FragmentGroup other = groupsByStream.put(streamId, this);
+      if (other == null) {
+        streamIds.add(streamId);
+      } else if (other != this) {
+        other.streamIds.forEach(otherId -> groupsByStream.put(otherId, this));
+        streamIds.addAll(other.streamIds);
+        plans.addAll(other.plans);
+        other.plans.clear();
+      }
+    }
+    plans.add(plan);
   }
 }

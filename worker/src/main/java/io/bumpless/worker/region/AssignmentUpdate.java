@@ -11,9 +11,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.IntPredicate;
-import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
+import org.agrona.collections.IntHashSet;
 
 /**
  * An assignment with its difference from the previous one. It is computed off the event loop, whose
@@ -41,9 +40,7 @@ public final class AssignmentUpdate {
               .collect(Collectors.toSet());
       List<RegionUpdate> updates =
           compareRegions(
-              assignment.regions(),
-              streamId -> !routes.hasSameRoute(newRoutes, streamId),
-              activatedEpochs::contains);
+              assignment.regions(), newRoutes.findChangedStreams(routes), activatedEpochs);
       routes = newRoutes;
       epochs = Set.copyOf(assignment.epochs());
       preparationsByEpoch = PreparationPlan.createAll(assignment, worker, preparationsByEpoch);
@@ -53,8 +50,8 @@ public final class AssignmentUpdate {
 
     private List<RegionUpdate> compareRegions(
         List<WorkerAssignment.RegionPlan> plans,
-        IntPredicate isRerouted,
-        LongPredicate isActivated) {
+        IntHashSet reroutedIds,
+        Set<Long> activatedEpochs) {
       Map<Integer, IndexedPlan> unplanned = new TreeMap<>(indexesByRegion);
       indexesByRegion = new HashMap<>();
       List<RegionUpdate> updates = new ArrayList<>();
@@ -67,7 +64,7 @@ public final class AssignmentUpdate {
                 ? previous
                 : new IndexedPlan(plan, worker, previous);
         indexesByRegion.put(plan.regionId(), index);
-        updates.add(RegionUpdate.compare(previous, index, isRerouted, isActivated));
+        updates.add(RegionUpdate.compare(previous, index, reroutedIds, activatedEpochs));
       }
       return updates;
     }

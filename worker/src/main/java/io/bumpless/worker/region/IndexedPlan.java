@@ -42,7 +42,7 @@ final class IndexedPlan {
             .collect(Collectors.toSet());
     switchingStreamIds =
         groups.stream()
-            .filter(group -> group.switchesIn(pendingEpochs::contains))
+            .filter(group -> group.switchesIn(pendingEpochs))
             .map(group -> group.streamIds().getFirst())
             .toList();
   }

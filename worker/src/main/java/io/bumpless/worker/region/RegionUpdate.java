@@ -4,10 +4,11 @@ import io.bumpless.protocol.WorkerAssignment;
 import io.bumpless.worker.fragment.FragmentGroup;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.IntPredicate;
-import java.util.function.LongPredicate;
+import java.util.Set;
+import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,25 +30,28 @@ record RegionUpdate(
   /**
    * Compares two indexes.
    *
-   * @param isRerouted accepts the streams whose route has changed
-   * @param isActivated accepts the epochs whose activation tick is new in the assignment
+   * @param reroutedIds the streams whose route has changed
+   * @param activatedEpochs the epochs whose activation tick is new in the assignment
    */
   static RegionUpdate compare(
-      IndexedPlan previous, IndexedPlan index, IntPredicate isRerouted, LongPredicate isActivated) {
+      IndexedPlan previous, IndexedPlan index, IntHashSet reroutedIds, Set<Long> activatedEpochs) {
     RegionUpdate update =
         new RegionUpdate(
             index, new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    if (index.equals(previous) && reroutedIds.isEmpty() && activatedEpochs.isEmpty()) {
+      return update;
+    }
     for (FragmentGroup group : index.getGroups()) {
       boolean isRegrouped =
           !Objects.equals(group, previous.findGroup(group.streamIds().getFirst()))
-              || group.switchesIn(isActivated);
+              || group.switchesIn(activatedEpochs);
       for (Integer streamId : group.streamIds()) {
         WorkerAssignment.ComponentPlan component = index.findComponent(streamId);
         if (component != null) {
           WorkerAssignment.ComponentPlan old = previous.findComponent(streamId);
           update.addComponent(old, component);
           isRegrouped =
-              isRegrouped || affectsFragments(old, component) || usesStream(component, isRerouted);
+              isRegrouped || affectsFragments(old, component) || usesStream(component, reroutedIds);
         }
       }
       if (isRegrouped) {
@@ -93,9 +97,16 @@ record RegionUpdate(
         || !old.revisions().equals(component.revisions());
   }
 
-  private static boolean usesStream(WorkerAssignment.ComponentPlan component, IntPredicate filter) {
-    return filter.test(component.streamId())
-        || component.revisions().stream()
-            .anyMatch(revision -> revision.inputStreamIds().stream().anyMatch(filter::test));
+  private static boolean usesStream(
+      WorkerAssignment.ComponentPlan component, IntHashSet streamIds) {
+    if (streamIds.isEmpty()) {
+      return false;
+    }
+    for (WorkerAssignment.Revision revision : component.revisions()) {
+      if (!Collections.disjoint(streamIds, revision.inputStreamIds())) {
+        return true;
+      }
+    }
+    return streamIds.contains(component.streamId());
   }
 }

@@ -1,0 +1,49 @@
+package io.bumpless.gateway.sealing;
+
+import io.bumpless.model.Timing;
+
+/**
+ * How many ticks an attempt leaves before its activation tick. The other groups' votes and the go
+ * are one step each, and must be sealed by the decision tick. The outcome is a further step.
+ */
+final class ActivationLead {
+  /** A step has an announcement, two rounds, and the message to the other groups. */
+  private static final int HOPS_PER_STEP = 4;
+
+  /** What a step takes besides its link delays. */
+  private static final long STEP_OVERHEAD_US = 5_000;
+
+  /** Covers a collection or a slow fsync, which would otherwise cost a no-go. */
+  private static final long STALL_ALLOWANCE_US = 20_000;
+
+  /** The lead doubles after each no-go, until it has reached both of these. */
+  private static final int MAX_LEAD_TICKS = 80;
+
+  private static final long MAX_LEAD_US = 4_000_000;
+
+  private ActivationLead() {}
+
+  /**
+   * Returns the ticks from the one that seals an attempt to its activation tick.
+   *
+   * @param linkDelayUs the longest one-way delay between gateways
+   * @param noGoCount the attempts that have failed before it
+   */
+  static long countTicks(Timing timing, long linkDelayUs, int scopeGroupCount, int noGoCount) {
+    long stepUs = HOPS_PER_STEP * linkDelayUs + STEP_OVERHEAD_US;
+    long stepTicks = timing.countTicks(stepUs);
+    int stepCount = scopeGroupCount == 1 ? 1 : 2;
+    // A step waits for the next record, and one group may seal a whole input wait after another.
+    long decisionTicks =
+        Math.max(
+            stepCount * stepTicks,
+            timing.countTicks(
+                stepCount * stepUs + (stepCount - 1) * timing.inputWaitUs() + STALL_ALLOWANCE_US));
+    long firstLeadTicks = decisionTicks + Math.max(stepTicks, ActivationRules.DECISION_LEAD_TICKS);
+    return Math.min(countMaxTicks(timing), firstLeadTicks << Math.min(noGoCount, Integer.SIZE));
+  }
+
+  static long countMaxTicks(Timing timing) {
+    return Math.max(MAX_LEAD_TICKS, timing.countTicks(MAX_LEAD_US));
+  }
+}
