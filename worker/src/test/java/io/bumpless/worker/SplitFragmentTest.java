@@ -6,7 +6,6 @@ import static io.bumpless.worker.ScriptedEdge.GROUP;
 import static io.bumpless.worker.ScriptedEdge.INPUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.bumpless.model.ComponentDefinition;
 import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.StreamMessage;
 import io.bumpless.protocol.StreamRoute;
@@ -17,7 +16,7 @@ import io.bumpless.protocol.WorkerAssignment.Revision;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.TreeMap;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** A worker starts after a change that removed components, so its fragments run in pieces. */
@@ -74,26 +73,12 @@ class SplitFragmentTest {
   private void addComponent(
       int streamId, boolean isExported, List<Integer> oldInputIds, List<Integer> newInputIds) {
     List<Revision> revisions =
-        List.of(createRevision(streamId, 1, oldInputIds), createRevision(streamId, 2, newInputIds));
+        List.of(
+            WorkerFixture.createRevision(streamId, 1, oldInputIds, Map.of()),
+            WorkerFixture.createRevision(streamId, 2, newInputIds, Map.of()));
     components.add(
         new ComponentPlan(
             streamId, HOSTS, List.of(), null, isExported, revisions, 0, null, List.of(), 0, null));
-  }
-
-  private static Revision createRevision(int streamId, long epoch, List<Integer> inputIds) {
-    var definition =
-        new ComponentDefinition(
-            "stream-" + streamId,
-            "probe",
-            null,
-            Long.toString(epoch),
-            inputIds.stream().map(inputId -> "stream-" + inputId).toList(),
-            List.of(),
-            100,
-            new TreeMap<>(),
-            ComponentDefinition.FailedInputPolicy.FAIL,
-            false);
-    return new Revision(epoch, inputIds.isEmpty() ? null : definition, inputIds);
   }
 
   private void startRegion(FragmentPlan... fragments) {

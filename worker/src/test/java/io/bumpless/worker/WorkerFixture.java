@@ -23,6 +23,7 @@ import io.bumpless.protocol.WorkerAssignment;
 import io.bumpless.protocol.WorkerAssignment.ComponentPlan;
 import io.bumpless.protocol.WorkerAssignment.Revision;
 import io.bumpless.protocol.WorkerCommand;
+import io.bumpless.protocol.WorkerReport;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.simulation.Simulation;
 import java.time.Duration;
@@ -86,6 +87,30 @@ final class WorkerFixture {
         new TreeMap<>(params),
         ComponentDefinition.FailedInputPolicy.FAIL,
         false);
+  }
+
+  /** Returns a probe, or its removal if {@code inputIds} is empty. */
+  static Revision createRevision(
+      int streamId, long epoch, List<Integer> inputIds, Map<String, String> params) {
+    var definition =
+        new ComponentDefinition(
+            "stream-" + streamId,
+            "probe",
+            null,
+            Long.toString(epoch),
+            inputIds.stream().map(inputId -> "stream-" + inputId).toList(),
+            List.of(),
+            100,
+            new TreeMap<>(params),
+            ComponentDefinition.FailedInputPolicy.FAIL,
+            false);
+    return new Revision(epoch, inputIds.isEmpty() ? null : definition, inputIds);
+  }
+
+  WorkerReport.Status pollWorker(String worker) {
+    getEdge().sendMessage(worker, new WorkerCommand.Poll(0, true));
+    simulation.runFor(Duration.ofMillis(5));
+    return requireNonNull(getEdge().statuses.get(worker));
   }
 
   ScriptedEdge getEdge() {
