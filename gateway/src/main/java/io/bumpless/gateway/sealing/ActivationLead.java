@@ -7,6 +7,12 @@ import io.bumpless.model.Timing;
  * are one step each, and must be sealed by the decision tick. The outcome is a further step.
  */
 final class ActivationLead {
+  /**
+   * Also without other groups, because the record after the attempt is announced before that is
+   * sealed.
+   */
+  private static final int DECISION_STEP_COUNT = 2;
+
   /** A step has an announcement, two rounds, and the message to the other groups. */
   private static final int HOPS_PER_STEP = 4;
 
@@ -29,16 +35,16 @@ final class ActivationLead {
    * @param linkDelayUs the longest one-way delay between gateways
    * @param noGoCount the attempts that have failed before it
    */
-  static long countTicks(Timing timing, long linkDelayUs, int scopeGroupCount, int noGoCount) {
+  static long countTicks(Timing timing, long linkDelayUs, int noGoCount) {
     long stepUs = HOPS_PER_STEP * linkDelayUs + STEP_OVERHEAD_US;
     long stepTicks = timing.countTicks(stepUs);
-    int stepCount = scopeGroupCount == 1 ? 1 : 2;
+
     // A step waits for the next record, and one group may seal a whole input wait after another.
     long decisionTicks =
         Math.max(
-            stepCount * stepTicks,
+            DECISION_STEP_COUNT * stepTicks,
             timing.countTicks(
-                stepCount * stepUs + (stepCount - 1) * timing.inputWaitUs() + STALL_ALLOWANCE_US));
+                DECISION_STEP_COUNT * stepUs + timing.inputWaitUs() + STALL_ALLOWANCE_US));
     long firstLeadTicks = decisionTicks + Math.max(stepTicks, ActivationRules.DECISION_LEAD_TICKS);
     return Math.min(countMaxTicks(timing), firstLeadTicks << Math.min(noGoCount, Integer.SIZE));
   }

@@ -118,16 +118,9 @@ final class ActivationParticipant {
       if (!log.hasAppended()) {
         return null;
       }
-      long stepUs = HOPS_PER_STEP * members.getMaxDelayNs() / 1000 + STEP_OVERHEAD_US;
-      long firstLeadTicks =
-          STEP_COUNT * timing.countTicks(stepUs) + ActivationRules.DECISION_LEAD_TICKS;
-      long maxLeadTicks = Math.max(MAX_LEAD_TICKS, timing.countTicks(MAX_LEAD_US));
       long leadTicks =
-          ActivationLead.countTicks(
-              timing,
-              members.getMaxDelayNs() / 1000,
-              request.scopeGroupIds().length,
-              state.noGoCount());
+          ActivationLead.countTicks(timing, members.getMaxDelayNs() / 1000, state.noGoCount());
+
       long lagTicks = Math.max(0, presentTick.getAsLong() - tick);
       // A group that is far behind catches up first. An incomplete tick lags by its input wait.
       if (lagTicks
