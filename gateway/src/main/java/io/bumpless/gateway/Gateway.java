@@ -35,6 +35,9 @@ import org.slf4j.LoggerFactory;
 public final class Gateway implements Role {
   private static final Logger LOGGER = LoggerFactory.getLogger(Gateway.class);
 
+  /** Lets the groups that reach one activation tick share a status. */
+  private static final long STATUS_DELAY_NS = 5_000_000;
+
   /** An assignment with the index of its routes. Both are built off the event loop. */
   private record IndexedAssignment(GatewayAssignment assignment, RouteIndex routes) {}
 
@@ -48,6 +51,7 @@ public final class Gateway implements Role {
   private List<GatewayAssignment.GroupPlan> groups = List.of();
   private @Nullable String manager;
   private long pollSequence;
+  private boolean isStatusScheduled;
   private Set<Integer> stoppedStreamIds = Set.of();
   private volatile boolean isPauseMasked = true;
 
@@ -108,7 +112,7 @@ public final class Gateway implements Role {
     boolean hasDeliveries = delivery.finishTurn();
     boolean hasBacklog = hub.flush();
     if (sealer.takeStatusChange()) {
-      sendStatus();
+      scheduleStatus();
     }
     return hasDeliveries || hasBacklog || sealer.hasPendingWork();
   }
@@ -149,6 +153,20 @@ public final class Gateway implements Role {
     delivery.applyAssignment(assignment, assignments.getAppliedVersion());
     stoppedStreamIds = Set.copyOf(assignment.stoppedStreamIds());
     sendStatus();
+  }
+
+  private void scheduleStatus() {
+    if (!isStatusScheduled) {
+      isStatusScheduled = true;
+      environment
+          .scheduler()
+          .schedule(
+              STATUS_DELAY_NS,
+              () -> {
+                isStatusScheduled = false;
+                sendStatus();
+              });
+    }
   }
 
   private void sendStatus() {

@@ -110,10 +110,9 @@ public final class Leader {
       return;
     }
     boolean isPollDue = timerCount % TIMERS_PER_POLL == 0;
-    if (changes.requestActivations() || isPollDue) {
-      context.monitor().pollGateways();
-    }
+    changes.requestActivations();
     if (isPollDue) {
+      context.monitor().pollGateways();
       context.monitor().pollWorkers();
       planning.retryInspections();
       context.artifacts().advance(context::propose);

@@ -3,7 +3,6 @@ package io.bumpless.stream;
 import io.bumpless.protocol.StreamRoute;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntHashSet;
@@ -42,7 +41,7 @@ public final class RouteIndex {
     IntHashSet streamIds = new IntHashSet();
     if (!equals(previous)) {
       // Thousands of streams share a few routes, so each pair is compared once.
-      Map<StreamRoute, StreamRoute> equalRoutes = new IdentityHashMap<>();
+      IdentityHashMap<StreamRoute, StreamRoute> equalRoutes = new IdentityHashMap<>();
       routesByStream.forEachInt(
           (streamId, route) -> {
             StreamRoute old = previous.findRoute(streamId);

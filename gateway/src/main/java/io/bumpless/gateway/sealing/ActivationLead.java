@@ -7,10 +7,7 @@ import io.bumpless.model.Timing;
  * are one step each, and must be sealed by the decision tick. The outcome is a further step.
  */
 final class ActivationLead {
-  /**
-   * Also without other groups, because the record after the attempt is announced before that is
-   * sealed.
-   */
+  /** A group that switches alone needs no votes, but that step is its only slack. */
   private static final int DECISION_STEP_COUNT = 2;
 
   /** A step has an announcement, two rounds, and the message to the other groups. */
@@ -21,6 +18,9 @@ final class ActivationLead {
 
   /** Covers a collection or a slow fsync, which would otherwise cost a no-go. */
   private static final long STALL_ALLOWANCE_US = 20_000;
+
+  /** Replaces that allowance in a large scope, whose entries keep the gateways busy for longer. */
+  private static final long ALLOWANCE_US_PER_GROUP = 700;
 
   /** The lead doubles after each no-go, until it has reached both of these. */
   private static final int MAX_LEAD_TICKS = 80;
@@ -35,16 +35,16 @@ final class ActivationLead {
    * @param linkDelayUs the longest one-way delay between gateways
    * @param noGoCount the attempts that have failed before it
    */
-  static long countTicks(Timing timing, long linkDelayUs, int noGoCount) {
+  static long countTicks(Timing timing, long linkDelayUs, int scopeGroupCount, int noGoCount) {
     long stepUs = HOPS_PER_STEP * linkDelayUs + STEP_OVERHEAD_US;
     long stepTicks = timing.countTicks(stepUs);
 
+    long allowanceUs = Math.max(STALL_ALLOWANCE_US, ALLOWANCE_US_PER_GROUP * scopeGroupCount);
     // A step waits for the next record, and one group may seal a whole input wait after another.
     long decisionTicks =
         Math.max(
             DECISION_STEP_COUNT * stepTicks,
-            timing.countTicks(
-                DECISION_STEP_COUNT * stepUs + timing.inputWaitUs() + STALL_ALLOWANCE_US));
+            timing.countTicks(DECISION_STEP_COUNT * stepUs + timing.inputWaitUs() + allowanceUs));
     long firstLeadTicks = decisionTicks + Math.max(stepTicks, ActivationRules.DECISION_LEAD_TICKS);
     return Math.min(countMaxTicks(timing), firstLeadTicks << Math.min(noGoCount, Integer.SIZE));
   }

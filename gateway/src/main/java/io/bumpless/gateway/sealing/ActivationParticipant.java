@@ -27,6 +27,7 @@ final class ActivationParticipant {
   private final SealingContext context;
   private final IntHashSet votedGroupIds = new IntHashSet();
   private long votedActivationTick;
+  private long reportedEpoch;
   private GatewayCommand.@Nullable Activate request;
   private @Nullable ActivationAttempt requestedAttempt;
   private ActivationAttempt.@Nullable Outcome reportedOutcome;
@@ -119,7 +120,11 @@ final class ActivationParticipant {
         return null;
       }
       long leadTicks =
-          ActivationLead.countTicks(timing, members.getMaxDelayNs() / 1000, state.noGoCount());
+          ActivationLead.countTicks(
+              timing,
+              members.getMaxDelayNs() / 1000,
+              request.scopeGroupIds().length,
+              state.noGoCount());
 
       long lagTicks = Math.max(0, presentTick.getAsLong() - tick);
       // A group that is far behind catches up first. An incomplete tick lags by its input wait.
@@ -148,10 +153,17 @@ final class ActivationParticipant {
     if (log.getState().noGoCount() > before.noGoCount()) {
       context.counters().increment(SealingCounters.Event.NO_GO);
     }
-    if (log.getState().newest().number() > before.newest().number()) {
+
+    announceOpenAttempt();
+  }
+
+  /** Tells the managers once that this group has sealed the activation tick of its newest epoch. */
+  void reportActivation() {
+    Epoch newest = log.getState().newest();
+    if (newest.number() > reportedEpoch && log.getEndTick() > newest.activationTick()) {
+      reportedEpoch = newest.number();
       context.onStatusChange().run();
     }
-    announceOpenAttempt();
   }
 
   /** Requests the votes for the open attempt, or sends this group's vote. */

@@ -24,6 +24,7 @@ final class EntrySchedule {
   private static final int MAX_LEAD_TICKS = 4096;
 
   private final Members members;
+  private final DecidedLog decided;
   private final LongFunction<SealRecord> entrySource;
   private final NavigableMap<Long, SealRecord> entriesByTick = new TreeMap<>();
   private long announcedTick;
@@ -32,8 +33,9 @@ final class EntrySchedule {
   /**
    * {@code entrySource} returns a record with the entries that are due at a tick, and no inputs.
    */
-  EntrySchedule(Members members, LongFunction<SealRecord> entrySource) {
+  EntrySchedule(Members members, DecidedLog decided, LongFunction<SealRecord> entrySource) {
     this.members = members;
+    this.decided = decided;
     this.entrySource = entrySource;
   }
 
@@ -43,7 +45,8 @@ final class EntrySchedule {
     long arrivalNs =
         Math.clamp(nowNs - lastStartNs, 0, periodNs) + members.getMaxDelayNs() + TOLERANCE_NS;
     long tick = nextTick + arrivalNs / periodNs;
-    if (tick <= announcedTick) {
+    // Until the last announced tick is decided, the same entries would seem to be due again.
+    if (tick <= announcedTick || announcedTick >= decided.getEndTick()) {
       return;
     }
     SealRecord entries = entrySource.apply(tick);

@@ -82,7 +82,7 @@ final class GroupMember {
     fetcher = new DecisionFetcher(members, decided, timeline, consensus);
     activation = new ActivationParticipant(groupId, decided, members, context);
     configurationProposer = new ConfigurationProposer(members.getOwnName(), decided, timeline);
-    entries = new EntrySchedule(members, this::proposeEntries);
+    entries = new EntrySchedule(members, decided, this::proposeEntries);
     var links = new LinkStarter(consensus, timeline, time, delayedInputs, admission, tracer);
     var recordSources =
         new TickStarter.RecordSources(collector, sources, links, admission, entries);
@@ -214,6 +214,7 @@ final class GroupMember {
       activation.announceChange(announcedState);
       announcedState = decided.getState();
     }
+    activation.reportActivation();
     long nowNs = clock.getMonotonicNs();
     Timing timing = timeline.getTiming();
     voteLags.recordVote(members.getOwnName(), consensus.getSentEndTick(), nowNs, timing);

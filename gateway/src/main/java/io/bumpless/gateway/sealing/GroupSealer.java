@@ -157,7 +157,10 @@ public final class GroupSealer implements Sealer {
     return !pollQueue.isEmpty();
   }
 
-  /** Returns true once after a group has sealed a go, or this gateway has become its voter. */
+  /**
+   * Returns true once after a group has sealed an activation tick, or this gateway has become its
+   * voter.
+   */
   public boolean takeStatusChange() {
     boolean hadStatusChange = hasStatusChange;
     hasStatusChange = false;

@@ -59,11 +59,9 @@ public final class ChangeScheduler {
     drivers.values().forEach(driver -> driver.advance(layout));
   }
 
-  /** Asks for the activation of each committed change. Returns false if there is none. */
-  public boolean requestActivations() {
-    List<Transition> committed = context.getState().getCommittedTransitions();
-    committed.forEach(this::requestActivation);
-    return !committed.isEmpty();
+  /** Asks for the activation of each committed change. */
+  public void requestActivations() {
+    context.getState().getCommittedTransitions().forEach(this::requestActivation);
   }
 
   /**
