@@ -142,15 +142,9 @@ public record GatewayAssignment(
           targetMembership);
     }
 
-    /** Returns the revisions that differ from their predecessor in more than the epoch. */
+    /** See {@link GroupRevision#omitRepeated}. */
     public List<GroupRevision> listDifferingRevisions() {
-      List<GroupRevision> differing = new ArrayList<>(1);
-      for (GroupRevision revision : revisions) {
-        if (differing.isEmpty() || !revision.hasSameContent(differing.getLast())) {
-          differing.add(revision);
-        }
-      }
-      return differing;
+      return GroupRevision.omitRepeated(revisions);
     }
 
     /**
@@ -176,6 +170,19 @@ public record GatewayAssignment(
       Timing timing,
       List<SubstationPlan> substations,
       List<DelayedLink> delayedLinks) {
+
+    /**
+     * Returns those of {@code revisions} that differ from their predecessor in more than the epoch.
+     */
+    public static List<GroupRevision> omitRepeated(List<GroupRevision> revisions) {
+      List<GroupRevision> differing = new ArrayList<>(1);
+      for (GroupRevision revision : revisions) {
+        if (differing.isEmpty() || !revision.hasSameContent(differing.getLast())) {
+          differing.add(revision);
+        }
+      }
+      return differing;
+    }
 
     /** Returns a revision that shares this one's lists. */
     public GroupRevision withEpoch(Epoch newEpoch) {

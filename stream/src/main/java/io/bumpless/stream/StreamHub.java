@@ -86,6 +86,9 @@ public final class StreamHub {
    * subscriptions.
    */
   public void setRoutes(RouteIndex newRoutes) {
+    if (newRoutes.equals(routes)) {
+      return;
+    }
     routes = newRoutes;
     report = new StreamReport(List.of(), List.of(), report.suspects(), report.silentPublishers());
     for (Peer peer : peers.values()) {

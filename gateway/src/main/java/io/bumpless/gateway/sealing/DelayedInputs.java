@@ -45,7 +45,7 @@ final class DelayedInputs {
   void applyRevisions(List<GroupRevision> revisions) {
     Map<Integer, LinkReader> unplanned = readersBySealedStream;
     readersBySealedStream = new TreeMap<>();
-    for (GroupRevision revision : revisions) {
+    for (GroupRevision revision : GroupRevision.omitRepeated(revisions)) {
       for (DelayedLink link : revision.delayedLinks()) {
         readersBySealedStream.computeIfAbsent(
             link.sealedStreamId(),

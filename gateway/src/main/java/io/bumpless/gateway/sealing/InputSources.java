@@ -53,7 +53,7 @@ final class InputSources {
     Map<String, Source> previous = sourcesByName;
     previous.values().forEach(source -> source.streamIds.clear());
     sourcesByName = new LinkedHashMap<>();
-    for (GroupRevision revision : revisions) {
+    for (GroupRevision revision : GroupRevision.omitRepeated(revisions)) {
       for (SubstationPlan substation : revision.substations()) {
         Source source =
             sourcesByName.computeIfAbsent(

@@ -77,7 +77,7 @@ abstract sealed class ChangeDriver permits PlanningDriver, PreparationDriver, Ac
 
     long overdueNs = getMonotonicNs() - stateStartNs - transition.timeoutUs() * 1000;
     Observation observation = context.monitor().observe();
-    // Each cut sends a new assignment, whose absence would briefly hide the lasting reason.
+    // A new assignment that is on its way would briefly hide the lasting reason.
     boolean areNodesCurrent =
         observation.currentNodes().size()
             == observation.gateways().size() + observation.workers().size();

@@ -3,10 +3,11 @@ package io.bumpless.manager.cluster;
 import io.bumpless.manager.assignment.Delta;
 import io.bumpless.protocol.AssignmentMessage.Update;
 import io.bumpless.protocol.assignment.AssignmentEdits;
-import io.bumpless.runtime.Environment;
+import io.bumpless.runtime.Transport;
 import io.bumpless.runtime.Transport.TrafficClass;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * Sends one node each change of its assignment, and the whole assignment only if the node lacks the
@@ -31,7 +32,8 @@ final class AssignmentSender {
     STREAMING
   }
 
-  private final Environment environment;
+  private final LongSupplier clockNs;
+  private final Transport transport;
   private final String node;
   private final Consumer<Consumer<byte[]>> encoder;
   private State state = State.BEHIND;
@@ -50,8 +52,10 @@ final class AssignmentSender {
   private long probeIntervalNs;
 
   /** {@code encoder} passes on the whole assignment, in order with the deltas. */
-  AssignmentSender(Environment environment, String node, Consumer<Consumer<byte[]>> encoder) {
-    this.environment = environment;
+  AssignmentSender(
+      LongSupplier clockNs, Transport transport, String node, Consumer<Consumer<byte[]>> encoder) {
+    this.clockNs = clockNs;
+    this.transport = transport;
     this.node = node;
     this.encoder = encoder;
   }
@@ -90,7 +94,7 @@ final class AssignmentSender {
       sendWholeAssignment();
     } else if (state == State.BEHIND) {
       sendEdits(digest, NO_EDITS);
-    } else if (environment.clock().getMonotonicNs() >= nextProbeNs) {
+    } else if (clockNs.getAsLong() >= nextProbeNs) {
       probeIntervalNs = Math.min(2 * probeIntervalNs, MAX_PROBE_INTERVAL_NS);
       sendUpdate(digest, NO_EDITS);
     }
@@ -120,12 +124,10 @@ final class AssignmentSender {
   }
 
   private void sendUpdate(long baseDigest, byte[] edits) {
-    nextProbeNs = environment.clock().getMonotonicNs() + probeIntervalNs;
-    environment
-        .transport()
-        .send(
-            node,
-            reportedVersion < bulkVersion ? TrafficClass.BULK : TrafficClass.CYCLE,
-            new Update(version, attempt, baseDigest, digest, edits));
+    nextProbeNs = clockNs.getAsLong() + probeIntervalNs;
+    transport.send(
+        node,
+        reportedVersion < bulkVersion ? TrafficClass.BULK : TrafficClass.CYCLE,
+        new Update(version, attempt, baseDigest, digest, edits));
   }
 }

@@ -26,6 +26,9 @@ final class NodeState {
     this.node = node;
     sender =
         new AssignmentSender(
-            environment, node.name(), onEncoded -> layouts.encodeAssignment(node, onEncoded));
+            environment.clock()::getMonotonicNs,
+            environment.transport(),
+            node.name(),
+            onEncoded -> layouts.encodeAssignment(node, onEncoded));
   }
 }
