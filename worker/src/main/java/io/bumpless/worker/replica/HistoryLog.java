@@ -25,10 +25,10 @@ public final class HistoryLog {
 
   /** Its words hold only the low bits of ticks and hashes. */
   private static final class Row {
-    static final Comparator<Row> TICK_ORDER = Comparator.comparingLong(row -> row.tick);
-
     final int[] words;
     long tick;
+    long nextRowTick = Long.MAX_VALUE;
+    Row next = this;
 
     Row(long tick, int wordCount) {
       this.tick = tick;
@@ -42,12 +42,12 @@ public final class HistoryLog {
   private final long[] cutTicks;
   private final long firstTick;
   private final int maxRowCount;
-  private final List<Row> rows = new ArrayList<>();
+  private int rowCount;
   private long minCutTick;
   private boolean isMinCutTickKnown;
   private boolean isTruncated;
 
-  /** The newest row. The initial one is not among {@link #rows}, and has no step. */
+  /** The rows form a ring: this one, {@link #pending}, then the oldest. The initial has no step. */
   private Row newest;
 
   /** The row of the running tick, if it has a later tick than {@link #newest}. */
@@ -63,7 +63,7 @@ public final class HistoryLog {
     maxRowCount = (int) Math.max(2, (long) MAX_WORDS_PER_SLOT * slotCount / offsets[slotCount]);
     newest = new Row(firstTick - 1, offsets[slotCount]);
     Arrays.fill(newest.words, (int) newest.tick);
-    pending = new Row(newest.tick, offsets[slotCount]);
+    pending = insertRow();
   }
 
   /**
@@ -88,11 +88,14 @@ public final class HistoryLog {
   /** Makes the steps of the running tick part of the histories. */
   public void finishTick() {
     if (pending.tick > newest.tick) {
+      newest.nextRowTick = pending.tick;
       newest = pending;
-      rows.add(newest);
-      boolean isReusing = isOldestRowObsolete();
-      pending = isReusing ? rows.removeFirst() : new Row(newest.tick, newest.words.length);
-      isTruncated |= isReusing;
+      if (isObsolete(newest.next)) {
+        pending = newest.next;
+        isTruncated |= pending.tick >= firstTick;
+      } else {
+        pending = insertRow();
+      }
     }
   }
 
@@ -101,7 +104,11 @@ public final class HistoryLog {
   }
 
   int getRowCount() {
-    return rows.size();
+    return rowCount;
+  }
+
+  boolean isEmpty() {
+    return newest.tick < firstTick;
   }
 
   /** Declares that nobody asks for the hash of {@code slot} before {@code tick}. */
@@ -121,17 +128,17 @@ public final class HistoryLog {
    */
   void collectSteps(
       int slot, long fromTick, long toTick, int maxCount, List<ReplicaHistory.Step> steps) {
-    int firstIndex = findRowIndex(fromTick);
-    for (int index = firstIndex; index < rows.size(); index++) {
-      Row row = rows.get(index);
+    Row oldest = pending.next;
+    Row first = oldest;
+    while (first != newest && first.nextRowTick <= fromTick) {
+      first = first.next;
+    }
+    for (Row row = first; row != pending && (row == first || row.tick <= toTick); row = row.next) {
       long tick = getStepTick(row, slot);
-      if (row.tick > toTick && index > firstIndex) {
-        return;
-      }
-      if (tick < firstTick || (tick != row.tick && index > firstIndex)) {
+      if (tick < firstTick || (tick != row.tick && row != first)) {
         continue;
       }
-      if (tick <= fromTick || (index == 0 && isTruncated)) {
+      if (tick <= fromTick || (row == oldest && isTruncated)) {
         steps.clear();
       }
       if (tick > toTick || steps.size() == maxCount) {
@@ -141,18 +148,21 @@ public final class HistoryLog {
     }
   }
 
-  private boolean isOldestRowObsolete() {
+  /** Returns a new row after {@link #newest}. */
+  private Row insertRow() {
+    Row row = new Row(newest.tick, newest.words.length);
+    row.next = newest.next;
+    newest.next = row;
+    rowCount++;
+    return row;
+  }
+
+  private boolean isObsolete(Row oldest) {
     if (!isMinCutTickKnown) {
       minCutTick = Arrays.stream(cutTicks).min().orElseThrow();
       isMinCutTickKnown = true;
     }
-    return rows.size() > maxRowCount || (rows.size() > 1 && rows.get(1).tick <= minCutTick);
-  }
-
-  /** Returns the index of the newest row up to {@code tick}, or else 0. */
-  private int findRowIndex(long tick) {
-    int index = Collections.binarySearch(rows, new Row(tick, 0), Row.TICK_ORDER);
-    return index >= 0 ? index : Math.max(0, -index - 2);
+    return rowCount > maxRowCount || oldest.nextRowTick <= minCutTick;
   }
 
   /** Returns a tick before {@link #firstTick} if the slot has not stepped yet. */

@@ -29,7 +29,7 @@ public final class StepHistory {
 
   /** Makes {@code slot} of {@code log} hold the next steps. */
   public void continueIn(HistoryLog log, int slot) {
-    if (!segments.isEmpty() && segments.getLast().log().getRowCount() == 0) {
+    if (!segments.isEmpty() && segments.getLast().log().isEmpty()) {
       segments.removeLast();
     }
     segments.add(new Segment(log, slot));
