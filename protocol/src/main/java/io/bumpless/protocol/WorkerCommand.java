@@ -10,19 +10,25 @@ public sealed interface WorkerCommand extends Message {
   /**
    * Asks for a {@link WorkerReport.Status}.
    *
+   * @param sequence the time of the sender's monotonic clock, in nanoseconds
    * @param isPauseMasked false while any worker is down or recovering
    * @param knownStatusId that of the sender's newest status of this worker, on which a {@link
    *     WorkerReport.StatusDelta} may build
    * @param isClusterNew true if the cluster has never had a network, so that no worker has a
    *     snapshot
+   * @param heartbeatCount how many further statuses to send, {@link #INTERVAL_NS} apart, unless
+   *     another poll arrives
    */
-  record Poll(long sequence, boolean isPauseMasked, long knownStatusId, boolean isClusterNew)
+  record Poll(long sequence, boolean isPauseMasked, long knownStatusId, boolean isClusterNew, int heartbeatCount)
       implements WorkerCommand {
     public static final long NO_STATUS_ID = 0;
 
+    /** A leader expects a status this often. */
+    public static final long INTERVAL_NS = 200_000_000;
+
     /** Asks for a complete status. */
     public Poll(long sequence, boolean isPauseMasked) {
-      this(sequence, isPauseMasked, NO_STATUS_ID, false);
+      this(sequence, isPauseMasked, NO_STATUS_ID, false, 0);
     }
   }
 

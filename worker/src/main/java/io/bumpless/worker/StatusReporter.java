@@ -13,8 +13,8 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Answers a manager's polls, and reports progress between polls so that a change need not wait for
- * one.
+ * Answers a manager's polls, sends the heartbeats that they request, and reports progress in between
+ * so that a change need not wait for either.
  */
 final class StatusReporter {
   /** Merges the reports of replicas that progress together. The first of them leaves at once. */
@@ -31,6 +31,8 @@ final class StatusReporter {
   private final StatusEncoder encoder = new StatusEncoder();
   private @Nullable String manager;
   private long sequence;
+  private long sequenceOffsetNs;
+  private long pollCount;
   private long statusCount;
   private long nextReportNs = Long.MIN_VALUE / 2;
   private boolean isReportScheduled;
@@ -51,8 +53,10 @@ final class StatusReporter {
   void handlePoll(String sender, WorkerCommand.Poll poll) {
     manager = sender;
     sequence = poll.sequence();
+    sequenceOffsetNs = sequence - environment.clock().getMonotonicNs();
     encoder.acknowledgeStatus(poll.knownStatusId());
     sendStatus();
+    scheduleHeartbeat(++pollCount, poll.heartbeatCount());
   }
 
   /** Reports as soon as no live step is ready, and the last progress report is old enough. */
@@ -65,6 +69,23 @@ final class StatusReporter {
               Math.max(0, nextReportNs - environment.clock().getMonotonicNs()),
               () -> replicas.getServices().jobs().scheduleBookkeeping(this::reportProgress));
     }
+  }
+
+  private void scheduleHeartbeat(long pollNumber, int remainingCount) {
+    if (remainingCount <= 0) {
+      return;
+    }
+    environment
+        .scheduler()
+        .schedule(
+            WorkerCommand.Poll.INTERVAL_NS,
+            () -> {
+              if (pollNumber == pollCount) {
+                sequence = environment.clock().getMonotonicNs() + sequenceOffsetNs;
+                sendStatus();
+                scheduleHeartbeat(pollNumber, remainingCount - 1);
+              }
+            });
   }
 
   private void reportProgress() {

@@ -34,12 +34,13 @@ public final class NodeMonitor {
   private final long startNs;
   private final Map<String, NodeState> nodes = new LinkedHashMap<>();
   private final ReportTotals totals = new ReportTotals();
-  private final StatusDecoder statusDecoder = new StatusDecoder();
+  private final WorkerPoller poller;
   private @Nullable Layout layout;
 
   public NodeMonitor(Environment environment, Topology topology, ManagerSettings settings) {
     this.environment = environment;
     this.topology = topology;
+    poller = new WorkerPoller(environment);
     layouts = new LayoutTracker(environment.scheduler(), topology, settings.checkpointInterval());
     this.startNs = environment.clock().getMonotonicNs();
     for (Topology.Node node : topology.nodes()) {
@@ -83,17 +84,10 @@ public final class NodeMonitor {
     failures.recordOutages();
     boolean isPauseMasked = isFullyRedundant(NodeRole.WORKER);
     boolean isClusterNew = layout != null && layout.getDesired().getTiming().equals(Timing.NONE);
-    for (String worker : topology.getNames(NodeRole.WORKER)) {
-      environment
-          .transport()
-          .send(
-              worker,
-              new WorkerCommand.Poll(
-                  getMonotonicNs(),
-                  isPauseMasked,
-                  statusDecoder.getStatusId(worker),
-                  isClusterNew));
-    }
+    poller.startRound(
+        nodes.values().stream().filter(state -> state.node.role() == NodeRole.WORKER).toList(),
+        isPauseMasked,
+        isClusterNew);
   }
 
   public void pollGateways() {
@@ -108,7 +102,7 @@ public final class NodeMonitor {
 
   /** Takes a {@link WorkerReport.Status} or a {@link WorkerReport.StatusDelta}. */
   public void handleWorkerStatus(String worker, Message message) {
-    WorkerReport.Status status = statusDecoder.decodeStatus(worker, message);
+    WorkerReport.Status status = poller.decodeStatus(worker, message);
     if (status == null) {
       return;
     }
@@ -188,7 +182,7 @@ public final class NodeMonitor {
     return state != null && failures.isUp(state) ? state.clusterRevision : -1;
   }
 
-  /** Returns true if the status of {@code node} answers a poll sent after {@code monotonicNs}. */
+  /** Returns true if {@code node} has created its status after {@code monotonicNs}. */
   public boolean hasReportedSince(String node, long monotonicNs) {
     NodeState state = nodes.get(node);
     return state != null && state.answeredPollNs > monotonicNs;
