@@ -81,6 +81,8 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Thousands of client connections on one gateway](client-loops.md)
 - [The cost of small fragments](fragment-cost.md)
 - [The cache misses of a step](step-cache-misses.md)
+- [The workers' share of a cycle](worker-cycle-cost.md)
+- [Status reports by exception](status-reports.md)
 - [Allocation on the cycle path](cycle-path-allocation.md)
 - [JVM options and thread priorities of a node](node-jvm-options.md)
 - [The optimizing compiler in every role](trained-compiler.md)

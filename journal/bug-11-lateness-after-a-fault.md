@@ -38,3 +38,12 @@ the changes' progress, so they did not get the same faults at the same times.
 Neither attempt was kept, because neither brought the cluster back on time, and single runs cannot show a smaller gain. That A alone still collapsed speaks against the first cause as the only one.
 B also refuses inputs of a group that
 is only slightly late. A delays a refusing group's activations and delayed outputs by up to a second.
+
+## With cheaper workers
+
+After [the workers' share](worker-cycle-cost.md) fell, on two pinned cores without steal:
+
+- The main job, with 400 substations, needs 1.4 to 1.7 cores for its nodes. It missed no cycle outside changes or in four of five changes, but 17,490 in the move of 2 GiB, where one worker's ready fragments waited for a second. The cause is unknown.
+- The scenario with single faults did not finish within 340 s, in two runs. Its changes took up to a minute each, and a restarted gateway refused connections for over ten seconds.
+
+The worker's loop needs 86 to 113 µs per cycle there, and steps are a fifth of that. So the bug stays open.

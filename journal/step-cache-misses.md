@@ -28,4 +28,4 @@ The recorded duration of a step excludes the prefetch.
 - Caching a table's words in its `TableHandle` saves two objects, but took 693 ns against 664.
 - A prefetch that also read the off-heap records was no faster.
 
-Merging `Instance` with `BoundComponent`, and `State` with `TableSet`, would save two more misses. It was not tried.
+Merging `Instance` with `BoundComponent`, and `State` with `TableSet`, would save two more misses. It was not tried. [The workers' share of a cycle](worker-cycle-cost.md) continues this work.

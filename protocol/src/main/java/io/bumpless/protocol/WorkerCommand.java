@@ -19,7 +19,12 @@ public sealed interface WorkerCommand extends Message {
    * @param heartbeatCount how many further statuses to send, {@link #INTERVAL_NS} apart, unless
    *     another poll arrives
    */
-  record Poll(long sequence, boolean isPauseMasked, long knownStatusId, boolean isClusterNew, int heartbeatCount)
+  record Poll(
+      long sequence,
+      boolean isPauseMasked,
+      long knownStatusId,
+      boolean isClusterNew,
+      int heartbeatCount)
       implements WorkerCommand {
     public static final long NO_STATUS_ID = 0;
 

@@ -16,7 +16,8 @@ public sealed interface WorkerReport extends Message {
    * The answer to a {@link WorkerCommand.Poll}, as of {@code assignmentVersion}.
    *
    * @param id differs between all statuses of a worker
-   * @param sequence that of the newest poll, plus the time from its arrival to the newest heartbeat. So it never exceeds the leader's time at which this status was created
+   * @param sequence that of the newest poll, plus the time from its arrival to the newest
+   *     heartbeat. So it never exceeds the leader's time at which this status was created
    * @param incarnation differs after each restart
    * @param assignmentVersion 0 without an assignment
    * @param replicas the facts from which a manager judges their health

@@ -13,8 +13,8 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Answers a manager's polls, sends the heartbeats that they request, and reports progress in between
- * so that a change need not wait for either.
+ * Answers a manager's polls, sends the heartbeats that they request, and reports progress in
+ * between so that a change need not wait for either.
  */
 final class StatusReporter {
   /** Merges the reports of replicas that progress together. The first of them leaves at once. */

@@ -11,8 +11,6 @@ import io.bumpless.protocol.AssignmentMessage;
 import io.bumpless.protocol.GatewayCommand;
 import io.bumpless.protocol.GatewayReport;
 import io.bumpless.protocol.Message;
-import io.bumpless.protocol.StatusDecoder;
-import io.bumpless.protocol.WorkerCommand;
 import io.bumpless.protocol.WorkerReport;
 import io.bumpless.runtime.Environment;
 import java.util.HashSet;

@@ -1,10 +1,7 @@
 package io.bumpless.worker.replica;
 
 import io.bumpless.protocol.ReplicaHistory;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
