@@ -113,7 +113,7 @@ public enum ThreadPriority {
     if (niceness == 0) {
       return LinuxScheduler.setNormalPolicy(threadId, processNiceness, FOREGROUND_SLICE_NS);
     }
-    return HAS_SEVERAL_CORES && IS_REAL_TIME_PERMITTED
+    return (HAS_SEVERAL_CORES && IS_REAL_TIME_PERMITTED)
         ? LinuxScheduler.setNormalPolicy(threadId, processNiceness + niceness, BACKGROUND_SLICE_NS)
         : LinuxScheduler.setNormalPolicy(
             threadId, processNiceness + fallbackNiceness, FALLBACK_BACKGROUND_SLICE_NS);
