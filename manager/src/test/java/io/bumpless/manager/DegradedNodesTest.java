@@ -185,6 +185,24 @@ class DegradedNodesTest {
   }
 
   @Test
+  void waitsOnlyBrieflyForTheThirdRehearsalOfALoadedVersion() {
+    swapWithThreeReplicas(() -> cluster.workers.getFirst().unrehearsed.add("filter-0"));
+    cluster.runSeconds(1);
+
+    assertThat(cluster.getChange("swap").state()).isEqualTo(ChangeState.APPLIED);
+    assertThat(cluster.getChange("swap").warnings()).noneMatch(line -> line.contains("redundancy"));
+  }
+
+  @Test
+  void commitsNoLoadedVersionWithoutItsSecondRehearsal() {
+    cluster.workers.getFirst().unrehearsed.add("filter-0");
+    cluster.submitChange("swap");
+    cluster.runSeconds(20);
+
+    assertThat(cluster.getChange("swap").state()).isEqualTo(ChangeState.PREPARING);
+  }
+
+  @Test
   void doesNotWaitForTheThirdRehearsalOfAnUneditedComponent() {
     swapWithThreeReplicas(() -> cluster.workers.getFirst().unprepared.add("control-0"));
     cluster.runSeconds(1);

@@ -31,6 +31,7 @@ import java.util.stream.Stream;
 final class FakeWorker implements Role {
   final Set<String> transferring = new HashSet<>();
   final Set<String> unprepared = new HashSet<>();
+  final Set<String> unrehearsed = new HashSet<>();
   final Set<String> failing = new HashSet<>();
   final SortedMap<String, Long> droppedTables = new TreeMap<>();
 
@@ -175,11 +176,13 @@ final class FakeWorker implements Role {
     Predicate<ComponentPlan> isPending =
         plan ->
             unprepared.contains(getName(plan))
+                || unrehearsed.contains(getName(plan))
                 || (isRevised.test(plan) && transferring.contains(getName(plan)));
     return new PreparationReport(
         epoch,
         findStreamIds(isInvolved.and(isPending)).length,
         findStreamIds(isInvolved.and(isPending.negate())),
+        findStreamIds(isRevised.and(plan -> unrehearsed.contains(getName(plan)))),
         new int[0],
         IntStream.of(findStreamIds(isRevised))
             .mapToObj(id -> new WorkerReport.Rehearsal(id, 8, 3, 1000, rehearsalDigest))

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param pendingCount the replicas that still load, initialize, migrate or rehearse for {@code
  *     epoch}
  * @param readyStreamIds in ascending order, those that have finished
+ * @param loadedStreamIds in ascending order, the edited ones that lack only their rehearsal
  * @param checkingStreamIds in ascending order, the running replicas with an unfinished {@link
  *     WorkerAssignment.DelayedCheck}
  * @param rehearsals the passed rehearsals of new versions, in ascending order of their streams
@@ -19,11 +20,16 @@ public record PreparationReport(
     long epoch,
     int pendingCount,
     int[] readyStreamIds,
+    int[] loadedStreamIds,
     int[] checkingStreamIds,
     List<WorkerReport.Rehearsal> rehearsals) {
 
   public boolean isReady(int streamId) {
     return Arrays.binarySearch(readyStreamIds, streamId) >= 0;
+  }
+
+  public boolean isLoaded(int streamId) {
+    return Arrays.binarySearch(loadedStreamIds, streamId) >= 0;
   }
 
   public boolean isChecking(int streamId) {

@@ -22,8 +22,8 @@ final class PreparationDriver extends ChangeDriver {
   /** How long a change that could be committed waits for the slowest replicas. */
   private static final long STRAGGLER_TIMEOUT_NS = 3_000_000_000L;
 
-  /** The same for a node that runs no edited component, and lacks only the plan. */
-  private static final long PLAN_COPY_TIMEOUT_NS = 200_000_000;
+  /** The same for a {@link Straggler.Kind#SPARE}. */
+  private static final long SPARE_TIMEOUT_NS = 200_000_000;
 
   /** When a precondition was last unmet. */
   private long lastBlockedNs;
@@ -75,7 +75,7 @@ final class PreparationDriver extends ChangeDriver {
       return;
     }
     List<String> warnings =
-        straggler == null || straggler.kind() == Straggler.Kind.PLAN_COPY
+        straggler == null || straggler.kind() == Straggler.Kind.SPARE
             ? List.of()
             : List.of("it was committed with reduced redundancy: " + straggler.reason());
     warnings.forEach(warning -> LOGGER.warn("Change {}: {}", change.getId(), warning));
@@ -94,9 +94,7 @@ final class PreparationDriver extends ChangeDriver {
       return true;
     }
     return waitedNs
-        < (straggler.kind() == Straggler.Kind.PLAN_COPY
-            ? PLAN_COPY_TIMEOUT_NS
-            : STRAGGLER_TIMEOUT_NS);
+        < (straggler.kind() == Straggler.Kind.SPARE ? SPARE_TIMEOUT_NS : STRAGGLER_TIMEOUT_NS);
   }
 
   private void recordBlocker(Transition transition, String waitReason) {

@@ -87,6 +87,12 @@ final class ReplicaReadiness {
         || (hasPlan(host) && observation.isCaughtUp(host, streamId));
   }
 
+  /** Returns true if that replica runs already, and lacks only the rehearsal of its new version. */
+  boolean lacksOnlyRehearsal(String host, int streamId) {
+    PreparationReport report = reportsByWorker.get(host);
+    return report != null && report.isLoaded(streamId) && observation.isCaughtUp(host, streamId);
+  }
+
   boolean areAllReady(DeployedComponent component) {
     for (String host : component.hosting().hosts()) {
       if (!isReady(host, component.streamId())) {

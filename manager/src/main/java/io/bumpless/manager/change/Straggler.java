@@ -10,7 +10,7 @@ public record Straggler(Kind kind, String reason) {
     /** A replica of an edited component, or the check of a delayed input's consumer. */
     REPLICA,
 
-    /** Only a spare copy, for the moment that the node needs to store the plan. */
-    PLAN_COPY
+    /** No redundancy: a third rehearsal, or a spare copy for the moment until it has the plan. */
+    SPARE
   }
 }

@@ -53,7 +53,11 @@ final class StragglerSearch {
                     .or(this::findDelayedCheck)
                     .or(() -> outdatedNode.flatMap(_ -> findDelayedLinkWithoutPlan()))
                     .map(reason -> new Straggler(Straggler.Kind.REPLICA, reason)))
-        .or(() -> outdatedNode.map(reason -> new Straggler(Straggler.Kind.PLAN_COPY, reason)));
+        .or(
+            () ->
+                outdatedNode
+                    .or(() -> findThirdRehearsal(edits))
+                    .map(reason -> new Straggler(Straggler.Kind.SPARE, reason)));
   }
 
   /**
@@ -86,7 +90,23 @@ final class StragglerSearch {
         .or(
             () ->
                 findUnreadyHost(
-                    edit.streamId(), readiness.listReachableHosts(component, edit.targets())));
+                    edit.streamId(),
+                    readiness.listReachableHosts(component, edit.targets()).stream()
+                        .filter(host -> !readiness.lacksOnlyRehearsal(host, edit.streamId()))
+                        .toList()));
+  }
+
+  /** Such a replica can step from the activation tick on, so its absence costs no redundancy. */
+  private Optional<String> findThirdRehearsal(List<Transition.Edit> edits) {
+    return edits.stream()
+        .flatMap(
+            edit ->
+                findUnreadyHost(
+                    edit.streamId(),
+                    readiness.listReachableHosts(
+                        overlap.getComponent(edit.streamId()), edit.targets()))
+                    .stream())
+        .findFirst();
   }
 
   /** A delayed input couples no regions, so its consumer delays a change only as a straggler. */

@@ -26,8 +26,8 @@ final class EpochPreparation {
   private final Runnable startAction = this::startRounds;
   private PreparationPlan plan;
 
-  /** Whether there is progress that {@link #onProgress} has not announced. */
-  private boolean hasNews;
+  /** Whether a revision has changed since {@link #onProgress} last ran. */
+  private boolean hasRevisionChanged;
 
   private int announcedPassedCount;
 
@@ -89,7 +89,7 @@ final class EpochPreparation {
     int streamId = replica.getStreamId();
     if (plan.revisedIds.contains(streamId)
         && revisions.updateRevision(replica, plan.rehearsedIds.contains(streamId))) {
-      hasNews = true;
+      hasRevisionChanged = true;
       announceIfDecisive();
     }
     for (RehearsalRound round : rounds.values()) {
@@ -111,6 +111,10 @@ final class EpochPreparation {
 
   PreparationReport createReport() {
     int[] readyIds = Arrays.stream(plan.streamIds).filter(this::isReady).toArray();
+    int[] loadedIds =
+        Arrays.stream(plan.streamIds)
+            .filter(id -> revisions.isPrepared(id) && !isReady(id))
+            .toArray();
     int[] checkingIds =
         plan.delayedTasks.stream()
             .filter(task -> !results.hasPassed(task) && !isSkipped(task))
@@ -121,6 +125,7 @@ final class EpochPreparation {
         plan.epoch,
         plan.streamIds.length - readyIds.length,
         readyIds,
+        loadedIds,
         checkingIds,
         results.listReports());
   }
@@ -175,19 +180,21 @@ final class EpochPreparation {
   }
 
   /**
-   * A commit waits until everything is done, or everything but the replicas that cannot go on. So
-   * the steps before that need no report of their own.
+   * A commit can depend on three moments: all revisions are loaded, everything is done, or
+   * everything but the replicas that cannot go on. The steps between them need no report.
    */
   private void announceIfDecisive() {
-    boolean isDone =
+    boolean areRevisionsSettled =
+        hasRevisionChanged
+            && (revisions.getPreparedCount() == plan.revisedIds.size()
+                || !revisions.getFailures().isEmpty());
+    boolean areTasksSettled =
         results.getPassedCount() >= plan.tasks.size()
-            && revisions.getPreparedCount() == plan.revisedIds.size();
-    boolean isSettled = isDone || rounds.values().stream().anyMatch(RehearsalRound::isBlocked);
+            || rounds.values().stream().anyMatch(RehearsalRound::isBlocked);
     if (results.hasFailed()
-        || (hasNews && !revisions.getFailures().isEmpty())
-        || (isSettled && results.getPassedCount() != announcedPassedCount)
-        || (isDone && hasNews)) {
-      hasNews = false;
+        || areRevisionsSettled
+        || (areTasksSettled && results.getPassedCount() != announcedPassedCount)) {
+      hasRevisionChanged = false;
       announcedPassedCount = results.getPassedCount();
       onProgress.run();
     }
