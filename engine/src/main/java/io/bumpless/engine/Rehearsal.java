@@ -2,11 +2,13 @@ package io.bumpless.engine;
 
 import io.bumpless.engine.loader.ComponentCode;
 import io.bumpless.engine.memory.ReferenceCounted;
+import io.bumpless.engine.rehearsal.Fork;
 import io.bumpless.engine.state.FrozenTables;
 import io.bumpless.engine.state.SnapshotPolicy;
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.Value;
 import io.bumpless.model.ValueKind;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -166,6 +168,35 @@ public final class Rehearsal extends ReferenceCounted {
               : RehearsalRun.rehearseUnchanged(consumer, base, ticks, threadCpuNs)
                   .withCheck(checked);
         });
+  }
+
+  /**
+   * Steps through {@code ticks} once, without any check, and leaves this rehearsal open. Returns
+   * the outputs that a rehearsal would have if it passed, or null unless every step has one.
+   */
+  public @Nullable List<Value> previewOutputs(List<TickInputs> ticks) {
+    if (!tryAddReference()) {
+      return null;
+    }
+    try (Fork fork = new Fork(candidate.get()::createComponent, base)) {
+      List<Value> outputs = new ArrayList<>();
+      for (TickInputs given : ticks) {
+        if (fork.getComponent().classifyInputs(given.inputs()) != ValueKind.PRESENT) {
+          return null;
+        }
+        Fork.Outcome outcome = fork.stepRunningCode(given.tick(), given.inputs());
+        if (outcome.failure() != null) {
+          return null;
+        }
+        outputs.add(outcome.output());
+      }
+      return outputs;
+    } catch (ComponentException | VirtualMachineError _) {
+      // The rehearsal itself names the cause.
+      return null;
+    } finally {
+      dropReference();
+    }
   }
 
   private Result runAndClose(Supplier<Result> run) {

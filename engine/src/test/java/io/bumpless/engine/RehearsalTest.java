@@ -89,9 +89,7 @@ class RehearsalTest {
 
   @Test
   void toleratesOnlyTheFailuresThatBadInputCausesInBothVersions() {
-    Instance divider =
-        createInstance(
-            _ -> step -> step.getOutput().allocate(8).setLong(0, 6 / step.getInput(0).getLong(0)));
+    Instance divider = createDivider();
     Instance broken = loadProbe("fault=throw");
 
     assertThat(rehearse(divider, divider, createTicks(1, 0, 2)).failure()).isNull();
@@ -136,6 +134,43 @@ class RehearsalTest {
 
     assertThat(result.failure()).contains("overruns wcet_us=5", "took 70000 us");
     assertThat(cpuNs).isLessThanOrEqualTo(10 * 70_000_000L);
+  }
+
+  @Test
+  void previewsTheOutputsOfTheRehearsalOnlyIfEveryStepHasOne() {
+    Instance probe = loadProbe("writes_per_tick=3", "state_bytes=64");
+    List<Rehearsal.TickInputs> ticks = createTicks(1, 2, 3, 4);
+    Rehearsal rehearsal = new Rehearsal(() -> probe, null, null);
+
+    assertThat(
+            rehearsal.previewOutputs(
+                List.of(new Rehearsal.TickInputs(0, new Value[] {new Value()}))))
+        .isNull();
+    assertThat(rehearsal.previewOutputs(ticks))
+        .extracting(Value::copyPayload)
+        .containsExactlyElementsOf(
+            rehearsal.run(ticks, () -> 0).outputs().stream().map(Value::copyPayload).toList());
+    assertThat(new Rehearsal(() -> loadProbe("fault=throw"), null, null).previewOutputs(ticks))
+        .isNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 3, false", "true, 0, true", "false, 3, false", "false, 0, true"})
+  void screeningIsInconclusiveIfTheConsumerRejectsAnyInput(
+      boolean isDownstream, long input, boolean expected) {
+    Instance divider = createDivider();
+
+    Rehearsal.Result result =
+        new Rehearsal(() -> divider, null, null)
+            .screenConsumer(createTicks(1, input, 2, 1, 1), isDownstream, () -> 0);
+
+    assertThat(result.failure()).isNull();
+    assertThat(result.isInconclusive()).isEqualTo(expected);
+  }
+
+  private static Instance createDivider() {
+    return createInstance(
+        _ -> step -> step.getOutput().allocate(8).setLong(0, 6 / step.getInput(0).getLong(0)));
   }
 
   private Rehearsal.Result rehearse(

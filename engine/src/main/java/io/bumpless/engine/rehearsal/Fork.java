@@ -99,8 +99,9 @@ public final class Fork implements AutoCloseable {
   }
 
   /**
-   * Like {@link #step}, for code that the network already runs. An error of the JVM is a failure of
-   * that step, because it must not block the change that cures it. The step is not timed.
+   * Like {@link #step}, for code that is not being judged. An error of the JVM is a failure of that
+   * step, because in running code it must not block the change that cures it. The step is not
+   * timed.
    */
   public Outcome stepRunningCode(long tick, Value[] inputs) {
     try {

@@ -24,8 +24,11 @@ final class RehearsalBatch {
 
   private record Entry(ReplicaRehearsal rehearsal, RehearsalExchange.@Nullable Slot outputSlot) {}
 
+  private record Verdict(RehearsalTask task, Rehearsal.Result result) {}
+
   private final List<Entry> entries = new ArrayList<>();
-  private final List<Rehearsal.Result> results = new ArrayList<>();
+  private final List<Verdict> verdicts = new ArrayList<>();
+  private final List<ReplicaRehearsal> previewed = new ArrayList<>();
   private long wcetUs;
 
   /** {@code outputSlot} is null if the outputs are not shared, or already known. */
@@ -48,29 +51,42 @@ final class RehearsalBatch {
    */
   void run(AtomicBoolean isAborted, LongSupplier threadCpuNs) {
     for (Entry entry : entries) {
+      ReplicaRehearsal rehearsal = entry.rehearsal();
+      RehearsalExchange.Slot slot = entry.outputSlot();
       if (isAborted.get()) {
-        entry.rehearsal().close();
+        rehearsal.close();
         continue;
       }
-      Rehearsal.Result result = entry.rehearsal().run(threadCpuNs);
-      results.add(result);
+      List<Value> preview = slot == null ? null : rehearsal.previewOutputs();
+      if (slot != null && preview != null) {
+        slot.outputs = createOutputs(rehearsal, preview, List.of());
+        previewed.add(rehearsal);
+        continue;
+      }
+      Rehearsal.Result result = rehearsal.run(threadCpuNs);
+      verdicts.add(new Verdict(rehearsal.getTask(), result));
       if (result.failure() != null) {
         isAborted.set(true);
-      } else if (entry.outputSlot() != null) {
-        entry.outputSlot().outputs =
-            new WorkerPeerMessage.RehearsedOutputs(
-                entry.rehearsal().getTask().streamId(),
-                copyPayloads(result.outputs()),
-                entry.rehearsal().hasControl() ? copyPayloads(result.controlOutputs()) : List.of());
+      } else if (slot != null) {
+        slot.outputs =
+            createOutputs(
+                rehearsal,
+                result.outputs(),
+                rehearsal.hasControl() ? result.controlOutputs() : List.of());
       }
     }
   }
 
+  /** Returns a batch of the rehearsals of which this one has only previewed the outputs. */
+  RehearsalBatch createRemainder() {
+    RehearsalBatch remainder = new RehearsalBatch();
+    previewed.forEach(rehearsal -> remainder.addRehearsal(rehearsal, null));
+    return remainder;
+  }
+
   /** Passes each task that has run to {@code action}, with its result. */
   void forEachResult(BiConsumer<RehearsalTask, Rehearsal.Result> action) {
-    for (int index = 0; index < results.size(); index++) {
-      action.accept(entries.get(index).rehearsal().getTask(), results.get(index));
-    }
+    verdicts.forEach(verdict -> action.accept(verdict.task(), verdict.result()));
   }
 
   /** Returns the components whose slots this batch fills. */
@@ -79,6 +95,12 @@ final class RehearsalBatch {
         .filter(entry -> entry.outputSlot() != null)
         .map(entry -> entry.rehearsal().getTask().streamId())
         .toList();
+  }
+
+  private static WorkerPeerMessage.RehearsedOutputs createOutputs(
+      ReplicaRehearsal rehearsal, List<Value> outputs, List<Value> controlOutputs) {
+    return new WorkerPeerMessage.RehearsedOutputs(
+        rehearsal.getTask().streamId(), copyPayloads(outputs), copyPayloads(controlOutputs));
   }
 
   private static List<byte[]> copyPayloads(List<Value> outputs) {

@@ -252,6 +252,7 @@ final class RehearsalRound {
           }
         });
     exchange.publishOutputs(batch.listSharedStreamIds());
+    submitBatch(batch.createRemainder());
     scheduleSlice();
     onProgress.run();
   }

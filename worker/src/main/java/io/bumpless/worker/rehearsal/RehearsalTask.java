@@ -36,6 +36,11 @@ record RehearsalTask(
     DELAYED
   }
 
+  /** Returns true if the task only checks that the component accepts its new inputs. */
+  boolean isConsumerCheck() {
+    return kind == Kind.DOWNSTREAM || kind == Kind.DELAYED;
+  }
+
   /** Returns the inputs that have recent live values. */
   Stream<Integer> listLiveInputIds() {
     return inputIds.stream().filter(inputId -> !producerIdsByInput.containsKey(inputId));

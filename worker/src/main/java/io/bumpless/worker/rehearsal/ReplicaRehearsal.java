@@ -14,6 +14,7 @@ import io.bumpless.worker.replica.ReplicaState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,9 @@ final class ReplicaRehearsal {
     RUNNING
   }
 
+  /** For shorter steps, a preview would cost more than its consumers gain. */
+  private static final long MIN_PREVIEWED_WCET_US = 100;
+
   private final RehearsalTask task;
   private final Sources sources;
   private final long firstTick;
@@ -59,9 +63,8 @@ final class ReplicaRehearsal {
     this.firstTick = firstTick;
     ReplicaRevision revision = replica.getRevisions().getByEpoch(task.revisionEpoch());
     wcetUs = requireNonNull(revision.getDefinition()).wcetUs();
-    boolean isCheck =
-        task.kind() == RehearsalTask.Kind.DOWNSTREAM || task.kind() == RehearsalTask.Kind.DELAYED;
-    if (isCheck && !canStep(replica, revision)) {
+
+    if (task.isConsumerCheck() && !canStep(replica, revision)) {
       // A consumer's own defect must not block a change of its producer.
       rehearsal = null;
       return;
@@ -112,6 +115,24 @@ final class ReplicaRehearsal {
     return task;
   }
 
+  /**
+   * Returns the outputs ahead of {@link #run}, or null. The checks of a version repeat each step up
+   * to five times, and its consumers need not wait for that.
+   */
+  @Nullable List<Value> previewOutputs() {
+    Rehearsal opened = rehearsal;
+    if (opened == null
+        || task.isConsumerCheck()
+        || hasControl()
+        || wcetUs < MIN_PREVIEWED_WCET_US) {
+      return null;
+    }
+    List<Rehearsal.TickInputs> ticks =
+        createTicks(task.inputIds(), WorkerPeerMessage.RehearsedOutputs::payloads);
+    return HeapGuard.callGuarded(() -> Optional.ofNullable(opened.previewOutputs(ticks)))
+        .orElse(null);
+  }
+
   /** Runs on the compute lane, after the rehearsals of the producers. */
   Rehearsal.Result run(LongSupplier threadCpuNs) {
     Rehearsal opened = rehearsal;
@@ -123,7 +144,7 @@ final class ReplicaRehearsal {
     if (task.kind() == RehearsalTask.Kind.EDITED) {
       return HeapGuard.callGuarded(() -> opened.run(ticks, threadCpuNs));
     }
-    boolean isDownstream = task.kind() != RehearsalTask.Kind.INTERMEDIATE;
+    boolean isDownstream = task.isConsumerCheck();
     if (sources.evidence() == Evidence.CHANGED) {
       return HeapGuard.callGuarded(() -> opened.screenConsumer(ticks, isDownstream, threadCpuNs));
     }
