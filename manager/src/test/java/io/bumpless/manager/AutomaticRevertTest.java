@@ -488,8 +488,7 @@ class AutomaticRevertTest {
     cluster.log.entryRewriter =
         bytes ->
             VersionedCodec.ENTRY.decode(bytes) instanceof LogEntry.Apply apply
-                ? VersionedCodec.ENTRY.encode(
-                    new LogEntry.Apply(apply.epoch(), apply.unixUs(), false, List.of()))
+                ? ManagerFixture.encodeInFormatTwo(apply)
                 : bytes;
   }
 

@@ -23,6 +23,7 @@ import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.simulation.Simulation;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -121,17 +122,22 @@ final class ManagerFixture {
   }
 
   /** Appends the entry that a release with log format 2 stored for {@code request}. */
-  void logFormatTwoRevert(RevertRequest request) throws IOException {
+  void logFormatTwoRevert(RevertRequest request) {
+    log.propose(
+        encodeInFormatTwo(
+            new LogEntry.Revert(request, new LogEntry.Origin(USER, simulation.getUnixUs()))));
+    runSeconds(1);
+  }
+
+  static byte[] encodeInFormatTwo(LogEntry entry) {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     bytes.write(2);
     try (DeflaterOutputStream compressed = new DeflaterOutputStream(bytes)) {
-      compressed.write(
-          Codec.of(LogEntry.class, 2)
-              .encode(
-                  new LogEntry.Revert(request, new LogEntry.Origin(USER, simulation.getUnixUs()))));
+      compressed.write(Codec.of(LogEntry.class, 2).encode(entry));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
-    log.propose(bytes.toByteArray());
-    runSeconds(1);
+    return bytes.toByteArray();
   }
 
   /** Logs a resolution that replaces the trust of the component {@code name}. */

@@ -11,7 +11,6 @@ import io.bumpless.protocol.api.ChangeStatus;
 import io.bumpless.protocol.api.PlanReport;
 import io.bumpless.protocol.api.RevertRequest;
 import io.bumpless.protocol.api.StateImport;
-import java.io.IOException;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -53,7 +52,7 @@ class RestoringRevertTest {
   }
 
   @Test
-  void plansACommittedChangeAgainThatARevertOfLogFormatTwoSuperseded() throws IOException {
+  void plansACommittedChangeAgainThatARevertOfLogFormatTwoSuperseded() {
     // The release that wrote such a log neither refused the revert's plan nor repaired its effect.
     cluster.log.isLost =
         entry -> entry instanceof LogEntry.Abort || entry instanceof LogEntry.Requeue;

@@ -60,7 +60,7 @@ final class ActivationDriver extends ChangeDriver {
               ? List.of()
               : new DefectDetector(context.getState().getDesired().deployment(), observation)
                   .findNamesFailingBefore(epoch.activationTick());
-      propose(new LogEntry.Apply(epoch, unixUs, /* isFormatThree= */ true, failingNames));
+      propose(new LogEntry.Apply(epoch, unixUs, failingNames));
     }
   }
 

@@ -56,9 +56,8 @@ public final class FormatTwoStateLosses {
             .withSavedStates(desired.version(), discardLostRestorePoints(snapshot)));
   }
 
-  public static void applyEntry(ClusterState state, long index, LogEntry entry) {
-    Deployment before = state.getDesired().deployment();
-    state.applyEntry(index, entry);
+  /** Marks the losses of {@code entry}, which has just been applied to {@code before}. */
+  static void convertEntry(ClusterState state, long index, LogEntry entry, Deployment before) {
     DesiredState desired = state.getDesired();
     if (desired.version() != index) {
       return;

@@ -37,7 +37,7 @@ public final class LogMigration {
   public static LogEntry applyEntry(ClusterState state, long index, byte[] stored) {
     LogEntry entry = VersionedCodec.ENTRY.decode(stored);
     if (VersionedCodec.getVersion(stored) < 3) {
-      FormatTwoStateLosses.applyEntry(state, index, entry);
+      FormatTwoEntries.applyEntry(state, index, entry);
     } else {
       state.applyEntry(index, entry);
     }

@@ -109,7 +109,6 @@ final class TransitionPlanner {
             rehearsedIds,
             streamIds.getNextId(),
             timeoutUs,
-            /* reservedFlag= */ false,
             request.desired().deployment().getEpoch().number(),
             findRegionNames(groupPlans, regionKeysByGroup));
 

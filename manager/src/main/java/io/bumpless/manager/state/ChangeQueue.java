@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -178,8 +179,12 @@ public final class ChangeQueue {
   }
 
   void addOutage(LogEntry.RecordOutage outage) {
-    finished.computeIfPresent(
-        outage.changeId(), (_, change) -> change.withResult(change.result().withOutage(outage)));
+    updateResult(outage.changeId(), result -> result.withOutage(outage));
+  }
+
+  /** Replaces the result of the change {@code id}, if that has finished. */
+  public void updateResult(String id, UnaryOperator<Change.Result> update) {
+    finished.computeIfPresent(id, (_, change) -> change.withResult(update.apply(change.result())));
   }
 
   private void indexRevert(Change change) {

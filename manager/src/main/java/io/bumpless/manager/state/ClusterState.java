@@ -111,6 +111,11 @@ public final class ClusterState {
     order = null;
   }
 
+  /** Drops the deleted imports at once, as the migration of an earlier format requires. */
+  public void releaseDeletedImports(long index) {
+    replaceDesired(imports.releaseImports(index, desired, List.of()));
+  }
+
   public NetworkHistory getHistory() {
     return history;
   }
@@ -465,10 +470,9 @@ public final class ClusterState {
             apply.unixUs(),
             apply.epoch(),
             "",
-            new Change.Details(
-                diff, transition.listSubstations(), apply.isFormatThree(), apply.failingNames()),
+            new Change.Details(diff, transition.listSubstations(), true, apply.failingNames()),
             0,
-            apply.isFormatThree() ? apply.epoch().activationTick() : 0,
+            apply.epoch().activationTick(),
             false));
   }
 

@@ -12,6 +12,7 @@ import io.bumpless.protocol.GatewayAssignment.GroupRevision;
 import io.bumpless.protocol.TransferMessage;
 import io.bumpless.protocol.WorkerAssignment;
 import io.bumpless.protocol.WorkerAssignment.Revision;
+import io.bumpless.protocol.codec.Removed;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -33,14 +34,12 @@ import org.jspecify.annotations.Nullable;
  * What runs where. It is immutable, so planning and encoding read it off the event loop.
  *
  * @param epochs the epochs that revisions still name, ascending; the last one runs {@code network}
- * @param reservedFlag never read; it keeps the layout of format version 1
  */
 public record Deployment(
     Network network,
     List<Epoch> epochs,
     SortedMap<Integer, DeployedComponent> components,
-    SortedMap<Integer, GroupPlan> groups,
-    boolean reservedFlag) {
+    @Removed(lastVersion = 3) SortedMap<Integer, GroupPlan> groups) {
 
   /** Precedes the first substation in the name of a group that the manager forms. */
   public static final String AUTOMATIC_GROUP_PREFIX = "group-";
@@ -57,14 +56,6 @@ public record Deployment(
   public Deployment {
     components = IdMap.copyOf(components);
     groups = IdMap.copyOf(groups);
-  }
-
-  private Deployment(
-      Network network,
-      List<Epoch> epochs,
-      SortedMap<Integer, DeployedComponent> components,
-      SortedMap<Integer, GroupPlan> groups) {
-    this(network, epochs, components, groups, false);
   }
 
   /** Returns the newest epoch; its number is 0 before the first network. */

@@ -151,7 +151,7 @@ public record DesiredState(
         nextId,
         endedGroups,
         drainedNodes,
-        savedStates.withActivation(transition.changeId(), apply.isFormatThree()));
+        savedStates.withActivation(transition.changeId()));
   }
 
   /** Drops a transition that will never activate, which ends the groups that it added. */

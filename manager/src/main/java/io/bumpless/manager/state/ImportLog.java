@@ -56,7 +56,7 @@ final class ImportLog {
       return desired;
     }
     administration.addAction(entry.origin(), "deleted imported state " + entry.id(), "");
-    return releaseImports(index, desired, entry.waitsForChanges() ? unfinished : List.of());
+    return releaseImports(index, desired, unfinished);
   }
 
   /**

@@ -12,6 +12,7 @@ import io.bumpless.protocol.api.RevertRequest;
 import io.bumpless.protocol.api.RolloutState;
 import io.bumpless.protocol.api.SafeguardRequest;
 import io.bumpless.protocol.api.StateImport;
+import io.bumpless.protocol.codec.Removed;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -94,14 +95,11 @@ public sealed interface LogEntry {
   /**
    * Every group in the scope has sealed the go for {@code epoch}.
    *
-   * @param isFormatThree false in the log of an earlier release, whose replay must drop what that
-   *     release dropped
    * @param failingNames see {@link Change.Details}
    */
   record Apply(
       Epoch epoch,
-      long unixUs,
-      @Since(3) boolean isFormatThree,
+      @Removed(firstVersion = 3, lastVersion = 3) long unixUs,
       @Since(3) List<String> failingNames)
       implements LogEntry {}
 
@@ -187,18 +185,9 @@ public sealed interface LogEntry {
   /** Registers a state image that is uploaded to the first of {@code holders}. */
   record AddImport(StateImport request, List<String> holders, Origin origin) implements LogEntry {}
 
-  /**
-   * Deletes an uploaded state image.
-   *
-   * @param waitsForChanges keeps it stored while an unfinished change names it; false before format
-   *     3
-   */
-  record DeleteImport(long id, Origin origin, @Since(3) boolean waitsForChanges)
-      implements LogEntry {
-    public DeleteImport(long id, Origin origin) {
-      this(id, origin, true);
-    }
-  }
+  /** Deletes an uploaded state image. It stays stored while an unfinished change names it. */
+  record DeleteImport(long id, @Removed(firstVersion = 3, lastVersion = 3) Origin origin)
+      implements LogEntry {}
 
   /** Adds an action that changes nothing else to the audit record. */
   record Audit(String description, Origin origin) implements LogEntry {}

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -210,21 +211,22 @@ public record SavedStates(
   /**
    * Makes the restore point of {@code changeId} available, and drops the oldest beyond the limit.
    */
-  SavedStates withActivation(String changeId, boolean countsEmptyApart) {
+  SavedStates withActivation(String changeId) {
     List<RestorePoint> points = new ArrayList<>(restorePoints);
     List<RestorePoint> pending = new ArrayList<>();
     pendingRestorePoints.forEach(
         point -> (point.changeId().equals(changeId) ? points : pending).add(point));
     // Neither routine changes nor those that save nothing may displace the only copy of a state.
+    return new SavedStates(imports, points, List.copyOf(pending), originsByStream, restore)
+        .limitRestorePoints(
+            point -> List.of(point.isRequired(), point.imagesByComponent().isEmpty()));
+  }
+
+  /** Drops the oldest restore point of each kind that exceeds the limit. */
+  public SavedStates limitRestorePoints(Function<RestorePoint, Object> getKind) {
+    List<RestorePoint> points = new ArrayList<>(restorePoints);
     for (List<RestorePoint> sameKind :
-        points.stream()
-            .collect(
-                Collectors.groupingBy(
-                    point ->
-                        List.of(
-                            point.isRequired(),
-                            countsEmptyApart && point.imagesByComponent().isEmpty())))
-            .values()) {
+        restorePoints.stream().collect(Collectors.groupingBy(getKind)).values()) {
       List<List<String>> keys =
           sameKind.reversed().stream().map(RestorePoint::getRetentionKey).distinct().toList();
       if (keys.size() > MAX_RESTORE_POINT_COUNT) {
@@ -234,6 +236,6 @@ public record SavedStates(
       }
     }
     return new SavedStates(
-        imports, List.copyOf(points), List.copyOf(pending), originsByStream, restore);
+        imports, List.copyOf(points), pendingRestorePoints, originsByStream, restore);
   }
 }

@@ -7,6 +7,7 @@ import io.bumpless.model.Timing;
 import io.bumpless.protocol.GatewayAssignment;
 import io.bumpless.protocol.WorkerAssignment;
 import io.bumpless.protocol.api.ChangeStatus;
+import io.bumpless.protocol.codec.Removed;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
@@ -23,7 +24,6 @@ import org.jspecify.annotations.Nullable;
  * @param groups the scope: each group that switches, with its new revision only; the first decides
  * @param nextId the lowest stream or group identifier that is still unused
  * @param timeoutUs the time allowed for preparation
- * @param reservedFlag never read; it keeps the layout of format version 1
  * @param baseEpoch the epoch that ran when the change was planned
  * @param regionNames the regions of the scope
  */
@@ -35,8 +35,7 @@ public record Transition(
     List<GatewayAssignment.GroupPlan> groups,
     List<Integer> rehearsedStreamIds,
     int nextId,
-    long timeoutUs,
-    boolean reservedFlag,
+    @Removed(lastVersion = 3) long timeoutUs,
     @Since(2) long baseEpoch,
     @Since(2) List<String> regionNames) {
 

@@ -64,6 +64,9 @@ final class Schema {
               component.getName() + (isNullable ? ": list of" : ":"),
               component.getGenericType());
         }
+        if (Variants.precedesRemoved(component, version)) {
+          addLine(depth + 1, "removed: boolean");
+        }
       }
     } else {
       addLine(depth, label + " " + plain.getSimpleName());

@@ -2,6 +2,7 @@ package io.bumpless.protocol.codec;
 
 import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_String;
+import static java.lang.constant.ConstantDescs.CD_boolean;
 import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.INIT_NAME;
 import static java.lang.constant.ConstantDescs.MTD_void;
@@ -94,26 +95,33 @@ final class RecordFormatGenerator {
   private void emitWrite(CodeBuilder code) {
     code.aload(1).checkcast(describeClass(type)).astore(1);
     for (RecordComponent component : components) {
-      if (!isEncoded(component)) {
-        continue;
+      if (isEncoded(component)) {
+        emitComponentWrite(code, component);
       }
-      ClassDesc componentType = describeClass(component.getType());
-      if (componentType.isPrimitive()) {
-        code.aload(2).aload(1).getfield(describeClass(type), component.getName(), componentType);
-        code.invokevirtual(
-            SINK, "write" + getPrimitiveName(component), MethodTypeDesc.of(CD_void, componentType));
-        continue;
-      }
-      code.aload(0).getfield(generated, component.getName(), FORMAT);
-      code.aload(1).getfield(describeClass(type), component.getName(), componentType).aload(2);
-      if (isNullable(component)) {
-        code.invokevirtual(FORMAT, "writeNullable", WRITE);
-      } else {
-        code.loadConstant(type.getName() + "." + component.getName());
-        code.invokevirtual(FORMAT, "writeRequired", WRITE.insertParameterTypes(2, CD_String));
+      if (Variants.precedesRemoved(component, version)) {
+        code.aload(2).iconst_0();
+        code.invokevirtual(SINK, "writeBoolean", MethodTypeDesc.of(CD_void, CD_boolean));
       }
     }
     code.return_();
+  }
+
+  private void emitComponentWrite(CodeBuilder code, RecordComponent component) {
+    ClassDesc componentType = describeClass(component.getType());
+    if (componentType.isPrimitive()) {
+      code.aload(2).aload(1).getfield(describeClass(type), component.getName(), componentType);
+      code.invokevirtual(
+          SINK, "write" + getPrimitiveName(component), MethodTypeDesc.of(CD_void, componentType));
+      return;
+    }
+    code.aload(0).getfield(generated, component.getName(), FORMAT);
+    code.aload(1).getfield(describeClass(type), component.getName(), componentType).aload(2);
+    if (isNullable(component)) {
+      code.invokevirtual(FORMAT, "writeNullable", WRITE);
+    } else {
+      code.loadConstant(type.getName() + "." + component.getName());
+      code.invokevirtual(FORMAT, "writeRequired", WRITE.insertParameterTypes(2, CD_String));
+    }
   }
 
   private void emitRead(CodeBuilder code) {
@@ -131,6 +139,10 @@ final class RecordFormatGenerator {
         emitSource(code, component);
         code.invokevirtual(FORMAT, isNullable(component) ? "readNullable" : "read", READ);
         code.checkcast(componentType);
+      }
+      if (Variants.precedesRemoved(component, version)) {
+        code.aload(1).invokestatic(SOURCE, "readBoolean", MethodTypeDesc.of(CD_boolean, BUFFER));
+        code.pop();
       }
     }
     code.invokespecial(describeClass(type), INIT_NAME, MethodTypeDesc.of(CD_void, componentTypes));

@@ -2,6 +2,7 @@ package io.bumpless.protocol.codec;
 
 import io.bumpless.model.Since;
 import java.lang.reflect.AnnotatedElement;
+import java.lang.reflect.RecordComponent;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SortedMap;
@@ -16,6 +17,12 @@ public final class Variants {
   public static int getFirstVersion(AnnotatedElement element) {
     Since since = element.getAnnotation(Since.class);
     return since == null ? 1 : since.value();
+  }
+
+  /** Returns true if {@code version} has a {@link Removed} boolean after {@code component}. */
+  public static boolean precedesRemoved(RecordComponent component, int version) {
+    Removed removed = component.getAnnotation(Removed.class);
+    return removed != null && version >= removed.firstVersion() && version <= removed.lastVersion();
   }
 
   /** Returns the record that stands for {@code type} in {@code version}. See {@link Replaces}. */
