@@ -26,6 +26,7 @@ public final class CheckpointFile {
 
   private static final int MAGIC = 0x4250434b;
   private static final int FORMAT_VERSION = FormatVersions.CHECKPOINT;
+  private static final int MAX_CACHED_IMAGE_BYTES = 64 << 10;
   private static final int FOOTER_BYTES = 4 * Integer.BYTES;
   private static final Codec<Index> INDEX_CODEC = Codec.of(Index.class);
 
@@ -180,11 +181,16 @@ public final class CheckpointFile {
     @Override
     public boolean read(long offset, byte[] target, int targetOffset, int length)
         throws IOException {
-      boolean isIntact = tryRead(offset, target, targetOffset, length);
+      // The page cache reads ahead, so thousands of small images do not each wait for the disk.
+      Storage.AccessPattern pattern =
+          extent.sizeBytes() <= MAX_CACHED_IMAGE_BYTES
+              ? Storage.AccessPattern.RANDOM
+              : Storage.AccessPattern.SEQUENTIAL;
+      boolean isIntact = tryRead(pattern, offset, target, targetOffset, length);
       if (!isIntact) {
         // A corrupt image is deleted, so a single faulty read, or its buffer, must not decide.
         close();
-        isIntact = tryRead(offset, target, targetOffset, length);
+        isIntact = tryRead(Storage.AccessPattern.SEQUENTIAL, offset, target, targetOffset, length);
       }
       // An open file holds a direct buffer, and one transfer can have thousands of images.
       if (offset + length == extent.sizeBytes()) {
@@ -197,13 +203,14 @@ public final class CheckpointFile {
       return name;
     }
 
-    private boolean tryRead(long offset, byte[] target, int targetOffset, int length)
+    private boolean tryRead(
+        Storage.AccessPattern pattern, long offset, byte[] target, int targetOffset, int length)
         throws IOException {
       if (file == null) {
         if (!storage.list(name).contains(name)) {
           return false;
         }
-        file = storage.open(name, Storage.AccessPattern.SEQUENTIAL);
+        file = storage.open(name, pattern);
       }
       file.read(extent.position() + offset, ByteBuffer.wrap(target, targetOffset, length));
       int blockIndex = (int) (offset / BLOCK_BYTES);
