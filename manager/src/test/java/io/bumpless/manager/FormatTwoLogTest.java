@@ -66,7 +66,7 @@ class FormatTwoLogTest {
             false,
             0);
     state.applyEntry(
-        1, new LogEntry.AddImport(new StateImport(1, 1, 1, 1), List.of("worker-0"), ORIGIN));
+        1, new LogEntry.AddImport(new StateImport(1, 1, 1), List.of("worker-0"), ORIGIN));
     state.applyEntry(2, new LogEntry.Submit(request, ORIGIN));
     LogMigration.applyEntry(state, 3, deletion);
     return state.getDesired().savedStates();

@@ -1,5 +1,6 @@
 package io.bumpless.manager;
 
+import io.bumpless.manager.migration.FormatTwoEntries;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bumpless.manager.migration.FormatTwoStateLosses;
@@ -42,7 +43,7 @@ class FormatTwoStateLossTest {
             0,
             true);
     long version = state.getDesired().version();
-    FormatTwoStateLosses.applyEntry(
+    FormatTwoEntries.applyEntry(
         state, version + 1, new LogEntry.Maintain(version, Map.of(), List.of(cut), List.of()));
     assertThat(hasPlaceholderState(state.createSnapshot())).isTrue();
 
@@ -155,7 +156,7 @@ class FormatTwoStateLossTest {
   private static void logMaintenance(
       ClusterState target, List<LogEntry.Cut> cuts, List<SavedStates.Image> images) {
     long version = target.getDesired().version();
-    FormatTwoStateLosses.applyEntry(
+    FormatTwoEntries.applyEntry(
         target, version + 1, new LogEntry.Maintain(version, Map.of(), cuts, images));
   }
 
@@ -183,7 +184,7 @@ class FormatTwoStateLossTest {
 
   private void logResolution(ClusterState target, ComponentTrust trust, String line, long unixUs) {
     long version = target.getDesired().version();
-    FormatTwoStateLosses.applyEntry(
+    FormatTwoEntries.applyEntry(
         target,
         version + 1,
         new LogEntry.Resolve(

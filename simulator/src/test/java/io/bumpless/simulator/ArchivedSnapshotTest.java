@@ -21,7 +21,6 @@ import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ArchivedSnapshotTest {
   /** No component of the network has this stream, as after its removal. */
@@ -120,9 +119,6 @@ class ArchivedSnapshotTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Bug 247: safe-to-stop does not know of a single copy before the periodic pass",
-      withExceptions = AssertionError.class)
   void approvesNoStopOfTheOnlyHolderOfASnapshot() throws IOException {
     String holder = archiveSnapshotsOnOneHost();
 

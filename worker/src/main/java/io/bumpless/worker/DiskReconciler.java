@@ -1,5 +1,6 @@
 package io.bumpless.worker;
 
+import io.bumpless.worker.transfer.ArchiveAnnouncer;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.protocol.TransferMessage;
@@ -39,6 +40,7 @@ final class DiskReconciler {
   private final CheckpointStore store;
   private final SnapshotRepair repair;
   private final ArchiveRepair archiveRepair;
+  final ArchiveAnnouncer announcer;
 
   private final Runnable sliceAction = this::checkSlice;
   private final IntArrayQueue uncheckedIds = new IntArrayQueue();
@@ -48,7 +50,6 @@ final class DiskReconciler {
 
   private @Nullable Holdings holdings;
   private long checkedRevocationCount;
-  private final Map<Integer, Long> cutTicksByStream = new HashMap<>();
   private final Map<Integer, Long> candidateTicksByStream = new HashMap<>();
 
   DiskReconciler(ReplicaSet replicas, ArchiveRepair archiveRepair) {
@@ -56,6 +57,8 @@ final class DiskReconciler {
     this.replicas = replicas;
     services = replicas.getServices();
     store = services.store();
+    announcer = new ArchiveAnnouncer(services.environment(), this::collectHolders);
+    store.setArchiveListener(announcer::announceArchive);
     repair =
         new SnapshotRepair(
             services.environment(),
@@ -77,7 +80,6 @@ final class DiskReconciler {
     }
     store.raiseGeneration(newestGeneration);
     if (newHoldings.hasChanges) {
-      cutTicksByStream.keySet().retainAll(newHoldings.holdingsByStream.keySet());
       store.retainComponents(newHoldings.holdingsByStream::containsKey);
       archiveRepair.setAssignedStreams(
           newHoldings.holdingsByStream.keySet(), newHoldings.changedHolders);
@@ -87,11 +89,23 @@ final class DiskReconciler {
 
   /** Starts to check the components that may lack a snapshot, unless a check is under way. */
   void startPeriodicCheck() {
+    if (holdings != null) {
+      announcer.sendRequests();
+    }
     if (holdings != null && uncheckedIds.isEmpty()) {
       boolean hasRevoked = store.getRevocationCount() != checkedRevocationCount;
       checkedRevocationCount = store.getRevocationCount();
       scheduleChecks(hasRevoked ? holdings.streamIds : new IntArrayList());
     }
+  }
+
+  private Set<String> collectHolders() {
+    Set<String> holders = new TreeSet<>();
+    requireNonNull(holdings)
+        .holdingsByStream
+        .values()
+        .forEach(holding -> holders.addAll(holding.plan().getHolders()));
+    return holders;
   }
 
   private void scheduleChecks(IntArrayList streamIds) {
@@ -105,7 +119,7 @@ final class DiskReconciler {
     for (int count = 0; count < SLICE_COMPONENT_COUNT && !uncheckedIds.isEmpty(); count++) {
       Holdings.Holding holding = current.holdingsByStream.get(uncheckedIds.pollInt());
       if (holding != null) {
-        deleteSnapshotsBeforeCut(holding.plan());
+        store.deleteRange(holding.plan().streamId(), 0, holding.plan().cutTick());
         if (!listMissingImages(holding.plan(), false).isEmpty() || isBeingWritten(holding.plan())) {
           incompleteIds.add(holding.plan().streamId());
         }
@@ -116,19 +130,6 @@ final class DiskReconciler {
     } else {
       services.jobs().scheduleBookkeeping(sliceAction);
     }
-  }
-
-  private void deleteSnapshotsBeforeCut(WorkerAssignment.ComponentPlan plan) {
-    Long previousCutTick = cutTicksByStream.put(plan.streamId(), plan.cutTick());
-    if (previousCutTick != null
-        && previousCutTick != 0
-        && previousCutTick != plan.cutTick()
-        && store
-            .getArchive()
-            .hasMissedSnapshot(previousCutTick, plan.cutTick(), store.getTicks(plan.streamId()))) {
-      archiveRepair.schedulePass(plan.getHolders());
-    }
-    store.deleteRange(plan.streamId(), 0, plan.cutTick());
   }
 
   /** A copy of the running state goes before that of the cut, because it restores the replica. */

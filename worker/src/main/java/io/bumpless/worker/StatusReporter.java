@@ -1,5 +1,7 @@
 package io.bumpless.worker;
 
+import java.util.function.Supplier;
+import java.util.List;
 import io.bumpless.protocol.PreparationReport;
 import io.bumpless.protocol.StatusEncoder;
 import io.bumpless.protocol.WorkerCommand;
@@ -26,7 +28,7 @@ final class StatusReporter {
   private final Environment environment;
   private final ReplicaSet replicas;
   private final LongSupplier assignmentVersion;
-  private final ArchiveRepair archiveRepair;
+  private final Supplier<List<String>> listPendingArchiveSources;
   private final long incarnation;
   private final StatusEncoder encoder = new StatusEncoder();
   private @Nullable String manager;
@@ -42,8 +44,8 @@ final class StatusReporter {
       Environment environment,
       ReplicaSet replicas,
       LongSupplier assignmentVersion,
-      ArchiveRepair archiveRepair) {
-    this.archiveRepair = archiveRepair;
+      Supplier<List<String>> listPendingArchiveSources) {
+    this.listPendingArchiveSources = listPendingArchiveSources;
     this.environment = environment;
     this.replicas = replicas;
     this.assignmentVersion = assignmentVersion;
@@ -106,7 +108,7 @@ final class StatusReporter {
               sequence,
               incarnation,
               assignmentVersion.getAsLong(),
-              archiveRepair.getPendingSources());
+              listPendingArchiveSources.get());
       environment.transport().send(manager, encoder.encodeStatus(report));
       int unpreparedCount =
           report.preparations().stream().mapToInt(PreparationReport::pendingCount).sum();

@@ -1,5 +1,6 @@
 package io.bumpless.worker;
 
+import java.util.stream.Stream;
 import io.bumpless.engine.State;
 import io.bumpless.engine.WarmUp;
 import io.bumpless.engine.memory.FreedMemory;
@@ -101,7 +102,7 @@ public final class Worker implements Role {
         new ArchiveRepair(
             environment,
             topology.getNames(NodeRole.WORKER),
-            services.store().getArchive(),
+            services.store(),
             services.imageClient());
     upgrade = new DataUpgrade(environment, services.store());
     disk = new DiskReconciler(replicas, archiveRepair);
@@ -110,7 +111,7 @@ public final class Worker implements Role {
         new AssignmentStore<>(
             environment, new WorkerAssembler(), this::indexAssignment, this::applyAssignment);
     reporter =
-        new StatusReporter(environment, replicas, assignments::getAppliedVersion, archiveRepair);
+        new StatusReporter(environment, replicas, assignments::getAppliedVersion, this::listPendingArchiveSources);
   }
 
   @Override
@@ -129,6 +130,9 @@ public final class Worker implements Role {
     scheduleCheck(ARCHIVE_CHECK_INTERVAL_NS, archiveRepair::startPeriodicPass);
     upgrade.detectEarlierRelease();
     archiveRepair.loadMarker();
+    if (services.store().getArchive().hasFiles()) {
+      disk.announcer.announceArchive();
+    }
     assignments.load();
   }
 
@@ -141,6 +145,8 @@ public final class Worker implements Role {
       case WorkerCommand command -> handleCommand(sender, command);
       case TransferMessage.Request request -> imageServer.handleRequest(sender, request);
       case TransferMessage.Reply reply -> services.imageClient().handleReply(sender, reply);
+      case TransferMessage.CheckArchive request -> archiveRepair.handleRequest(sender, request);
+      case TransferMessage.ArchiveChecked reply -> disk.announcer.handleReply(sender, reply);
       case WorkerPeerMessage.FetchRehearsal request ->
           replicas.getPreparations().handleFetch(sender, request);
       case WorkerPeerMessage.RehearsalReply reply -> replicas.getPreparations().handleReply(reply);
@@ -170,6 +176,13 @@ public final class Worker implements Role {
   /** Returns the states that no step is using, for the simulator to corrupt. */
   public List<State> listIdleStates() {
     return replicas.listIdleStates();
+  }
+
+  private List<String> listPendingArchiveSources() {
+    List<String> sources = archiveRepair.getPendingSources();
+    return disk.announcer.isConfirmed()
+        ? sources
+        : Stream.concat(sources.stream(), Stream.of(services.environment().nodeName())).toList();
   }
 
   private void handleCommand(String manager, WorkerCommand command) {

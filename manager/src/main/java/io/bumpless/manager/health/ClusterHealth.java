@@ -1,5 +1,6 @@
 package io.bumpless.manager.health;
 
+import io.bumpless.protocol.WorkerReport;
 import io.bumpless.manager.LeaderContext;
 import io.bumpless.manager.cluster.Layout;
 import io.bumpless.manager.cluster.Observation;
@@ -140,6 +141,10 @@ public record ClusterHealth(
         .distinct()
         .forEach(reasons::add);
     reasons.addAll(listArchiveDeficits(node::equals).values());
+    WorkerReport.Status status = observation.workers().get(node);
+    if (status != null && status.pendingArchiveSources().contains(node)) {
+      reasons.add(node + " may have the only copy of an archived snapshot");
+    }
     assessEndedGroups().findStopRefusal(node).ifPresent(reasons::add);
     int omittedCount = reasons.size() - MAX_REASON_COUNT;
     if (omittedCount > 0) {
@@ -186,7 +191,7 @@ public record ClusterHealth(
         .forEach(
             (worker, status) ->
                 status.pendingArchiveSources().stream()
-                    .filter(isSelectedSource.and(observation::isUp))
+                    .filter(isSelectedSource.and(observation::isUp).and(source -> !source.equals(worker)))
                     .findFirst()
                     .ifPresent(
                         source ->

@@ -13,10 +13,10 @@ import io.bumpless.manager.state.Transition;
  * Gives an entry of log format 2 or earlier the effect that it had in its release. That release
  * kept less than this one, and its nodes have deleted the rest.
  */
-final class FormatTwoEntries {
+public final class FormatTwoEntries {
   private FormatTwoEntries() {}
 
-  static void applyEntry(ClusterState state, long index, LogEntry entry) {
+  public static void applyEntry(ClusterState state, long index, LogEntry entry) {
     DesiredState before = state.getDesired();
     state.applyEntry(index, entry);
     switch (entry) {

@@ -52,6 +52,7 @@ public final class CheckpointArchive {
 
   private final Environment environment;
   private final Map<String, CheckpointFile.Index> liveFiles = new LinkedHashMap<>();
+  private final Map<String, List<CheckpointFile.Extent>> releasedExtentsByFile = new LinkedHashMap<>();
   private final Queue<CheckpointFile.Index> archivedFiles =
       new PriorityQueue<>(Comparator.comparingLong(CheckpointArchive::getNewestTick));
 
@@ -80,14 +81,14 @@ public final class CheckpointArchive {
     return RETENTION.toSeconds() * rateHz;
   }
 
-  /**
-   * Returns true if the last span of archived ticks before {@code endTick} lies wholly after {@code
-   * afterTick}, and contains none of {@code storedTicks}.
-   */
-  public boolean hasMissedSnapshot(long afterTick, long endTick, NavigableSet<Long> storedTicks) {
-    long spanTicks = BASE_INTERVAL_SECONDS * rateHz;
-    long firstTick = Math.floorDiv(endTick - spanTicks, getIntervalTicks()) * getIntervalTicks();
-    return firstTick > afterTick && storedTicks.subSet(firstTick, firstTick + spanTicks).isEmpty();
+  /** Returns true if the disk has an archived file. It blocks, but may run on any thread. */
+  public boolean hasFiles() throws IOException {
+    return !environment.storage().list(NAME_PREFIX).isEmpty();
+  }
+
+  /** Offers a snapshot that recovery no longer needs, while others keep its file in use. */
+  void releaseImage(String name, CheckpointFile.Extent extent) {
+    releasedExtentsByFile.computeIfAbsent(name, _ -> new ArrayList<>()).add(extent);
   }
 
   void addLiveFile(CheckpointFile.Index index) {
@@ -99,6 +100,7 @@ public final class CheckpointArchive {
    */
   void releaseFile(String name, boolean hasRevokedImage) throws IOException {
     deleteExpiredLeases();
+    releasedExtentsByFile.remove(name);
     CheckpointFile.Index index = liveFiles.remove(name);
     if (index == null
         || hasRevokedImage
@@ -163,7 +165,7 @@ public final class CheckpointArchive {
     TransferMessage.Image cursor = request.cursor();
     NavigableSet<TransferMessage.Image> images = new TreeSet<>(TransferMessage.Image.NEWEST_FIRST);
     boolean isLast = true;
-    for (CheckpointFile.Index index : archivedFiles) {
+    for (CheckpointFile.Index index : listOfferedFiles()) {
       for (CheckpointFile.Extent extent : index.extents()) {
         TransferMessage.Image image = describeImage(extent);
         if (cursor == null || TransferMessage.Image.NEWEST_FIRST.compare(image, cursor) > 0) {
@@ -184,7 +186,7 @@ public final class CheckpointArchive {
     loadIndexes();
     Set<TransferMessage.Image> remaining = new HashSet<>(images);
     List<CheckpointFile.Image> found = new ArrayList<>();
-    for (CheckpointFile.Index index : archivedFiles) {
+    for (CheckpointFile.Index index : listOfferedFiles()) {
       for (CheckpointFile.Extent extent : index.extents()) {
         if (remaining.remove(describeImage(extent))) {
           found.add(new CheckpointFile.Image(environment.storage(), index.name(), extent));
@@ -269,7 +271,7 @@ public final class CheckpointArchive {
     return getSizeBytes(index) > environment.storage().getSpace().totalBytes() / DISK_SHARE_DIVISOR;
   }
 
-  private boolean isArchived(CheckpointFile.Extent extent) {
+  boolean isArchived(CheckpointFile.Extent extent) {
     return extent.tick() / rateHz % ARCHIVE_INTERVAL_SECONDS < BASE_INTERVAL_SECONDS;
   }
 
@@ -278,6 +280,13 @@ public final class CheckpointArchive {
     return Stream.of(archivedFiles, leasedFiles, liveFiles.values())
         .flatMap(Collection::stream)
         .toList();
+  }
+
+  private List<CheckpointFile.Index> listOfferedFiles() {
+    List<CheckpointFile.Index> files = new ArrayList<>(archivedFiles);
+    releasedExtentsByFile.forEach(
+        (name, extents) -> files.add(new CheckpointFile.Index(name, extents)));
+    return files;
   }
 
   /** Runs at the first use, so that a restart does not wait for it. */

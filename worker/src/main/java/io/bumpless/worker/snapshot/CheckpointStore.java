@@ -53,6 +53,7 @@ public final class CheckpointStore {
   private long generation;
   private long revocationCount;
   private boolean isVerified;
+  private Runnable onArchived = () -> {};
 
   public CheckpointStore(Environment environment) {
     this.environment = environment;
@@ -78,6 +79,11 @@ public final class CheckpointStore {
   /** Returns how many snapshots have been revoked or replaced since the start. */
   public long getRevocationCount() {
     return revocationCount;
+  }
+
+  /** {@code listener} runs whenever the archive gains one of this worker's own snapshots. */
+  public void setArchiveListener(Runnable listener) {
+    onArchived = listener;
   }
 
   public CheckpointArchive getArchive() {
@@ -133,6 +139,12 @@ public final class CheckpointStore {
     }
   }
 
+  /** Returns true if that snapshot is stored, and moves to the archive once a cut has passed it. */
+  public boolean willArchive(int streamId, long tick) {
+    Stored stored = getSnapshots(streamId).get(tick);
+    return stored != null && isArchivable(stored);
+  }
+
   /** Returns the ticks of a component's snapshots. */
   public NavigableSet<Long> getTicks(int streamId) {
     return getSnapshots(streamId).navigableKeySet();
@@ -145,6 +157,7 @@ public final class CheckpointStore {
         entry != null && entry.getKey() < endTick;
         entry = snapshots.ceilingEntry(firstTick)) {
       snapshots.remove(entry.getKey());
+      offerIfArchived(entry.getValue());
       digests.removeDigest(streamId, entry.getKey());
       releaseFile(entry.getValue().fileName());
     }
@@ -270,6 +283,20 @@ public final class CheckpointStore {
 
   private NavigableMap<Long, Stored> getSnapshots(int streamId) {
     return snapshotsByStream.getOrDefault(streamId, Collections.emptyNavigableMap());
+  }
+
+  private boolean isArchivable(Stored stored) {
+    return archive.isArchived(stored.extent())
+        && !SavedStateId.isReserved(stored.extent().streamId())
+        && !stored.isRejected()
+        && !tombstoneNames.contains(stored.getTombstoneName());
+  }
+
+  private void offerIfArchived(Stored stored) {
+    if (isArchivable(stored)) {
+      runOnDiskLane(() -> archive.releaseImage(stored.fileName(), stored.extent()));
+      onArchived.run();
+    }
   }
 
   private void releaseFile(String name) {

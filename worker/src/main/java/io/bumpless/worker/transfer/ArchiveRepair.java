@@ -1,5 +1,7 @@
 package io.bumpless.worker.transfer;
 
+import io.bumpless.worker.snapshot.CheckpointStore;
+import io.bumpless.runtime.Transport;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.protocol.TransferMessage;
@@ -30,8 +32,8 @@ import org.slf4j.LoggerFactory;
  * does not connect every worker to every other.
  *
  * <p>Without a pending source, a periodic pass copies the snapshots of this worker's components
- * that only one worker has, such as those that were taken while this one was down. If this worker
- * knows that it has missed one, that pass runs at once, and the managers wait for it too. It asks
+ * that only one worker has, such as those that were taken while this one was down. That pass also
+ * runs when an {@link ArchiveAnnouncer} asks for it. It asks
  * only the workers with which this process has shared a component.
  */
 public final class ArchiveRepair {
@@ -45,11 +47,9 @@ public final class ArchiveRepair {
   /** Only a single image makes a file larger. */
   private static final long MAX_FILE_BYTES = 64 << 20;
 
-  /** The time for the other workers to archive the files that a cut has released. */
-  private static final long ARCHIVING_DELAY_NS = 2_000_000_000L;
-
   private final Environment environment;
   private final List<String> workers;
+  private final CheckpointStore store;
   private final CheckpointArchive archive;
   private final ImageClient client;
   private final WriteThrottle throttle;
@@ -58,13 +58,10 @@ public final class ArchiveRepair {
   /** The current and former holders of this worker's components. */
   private final Set<String> peers = new TreeSet<>();
 
-  /** The workers that may have the only copy of a snapshot that this one has missed. */
-  private final Set<String> uncheckedSources = new TreeSet<>();
+  /** By worker, the requests that the next pass answers, and those that the current one does. */
+  private final Map<String, Long> waitingRequestIds = new TreeMap<>();
 
-  /** The earliest start of a pass that checks {@link #uncheckedSources}. */
-  private long checkDueNs;
-
-  private long passStartNs;
+  private final Map<String, Long> passRequestIds = new TreeMap<>();
 
   /** The workers, including this one, that have answered every request of the current pass. */
   private final Set<String> passWorkers = new TreeSet<>();
@@ -84,11 +81,12 @@ public final class ArchiveRepair {
   public ArchiveRepair(
       Environment environment,
       List<String> workers,
-      CheckpointArchive archive,
+      CheckpointStore store,
       ImageClient client) {
     this.environment = environment;
     this.workers = workers;
-    this.archive = archive;
+    this.store = store;
+    archive = store.getArchive();
     this.client = client;
     throttle = new WriteThrottle(environment);
   }
@@ -117,22 +115,20 @@ public final class ArchiveRepair {
   }
 
   public List<String> getPendingSources() {
-    return List.copyOf(pendingSources.isEmpty() ? uncheckedSources : pendingSources);
+    return List.copyOf(pendingSources);
   }
 
-  /** Runs after a cut has passed an archived tick of which only {@code holders} have a snapshot. */
-  public void schedulePass(List<String> holders) {
-    holders.stream().filter(workers::contains).forEach(uncheckedSources::add);
-    uncheckedSources.remove(environment.nodeName());
-    checkDueNs = environment.clock().getMonotonicNs() + ARCHIVING_DELAY_NS;
+  public void handleRequest(String holder, TransferMessage.CheckArchive request) {
+    peers.add(holder);
+    waitingRequestIds.put(holder, request.transferId());
   }
 
-  /** Starts another pass if a pending source is reachable. */
+  /** Starts another pass if a pending source is reachable, or a holder has asked for one. */
   public void retryPendingSources() {
     if (!isPassRunning
         && assignedStreamIds != null
-        && (uncheckedSources.isEmpty() || environment.clock().getMonotonicNs() >= checkDueNs)
-        && getPendingSources().stream().anyMatch(environment.transport()::probeNode)) {
+        && (!waitingRequestIds.isEmpty()
+            || pendingSources.stream().anyMatch(environment.transport()::probeNode))) {
       startPass();
     }
   }
@@ -145,7 +141,9 @@ public final class ArchiveRepair {
 
   private void startPass() {
     isPassRunning = true;
-    passStartNs = environment.clock().getMonotonicNs();
+    passRequestIds.clear();
+    passRequestIds.putAll(waitingRequestIds);
+    waitingRequestIds.clear();
     cursor = null;
     passWorkers.clear();
     passWorkers.addAll(pendingSources.isEmpty() ? peers : workers);
@@ -229,6 +227,7 @@ public final class ArchiveRepair {
       return holders.size() == 1
           && !holders.contains(environment.nodeName())
           && requireNonNull(assignedStreamIds).contains(image.streamId())
+          && !store.willArchive(image.streamId(), image.tick())
           && image.tick() >= getFirstPeriodicTick();
     }
     return !holders.contains(environment.nodeName())
@@ -268,11 +267,16 @@ public final class ArchiveRepair {
 
   private void completePass() {
     isPassRunning = false;
+    passRequestIds.keySet().retainAll(passWorkers);
+    passRequestIds.forEach(
+        (holder, requestId) -> {
+          waitingRequestIds.remove(holder, requestId);
+          environment
+              .transport()
+              .send(holder, Transport.TrafficClass.BULK, new TransferMessage.ArchiveChecked(requestId));
+        });
     if (pendingSources.isEmpty()) {
       coveredTick = passWorkers.containsAll(peers) ? newestTick : coveredTick;
-      if (passStartNs >= checkDueNs) {
-        uncheckedSources.removeAll(passWorkers);
-      }
       return;
     }
     removePendingSources(passWorkers);

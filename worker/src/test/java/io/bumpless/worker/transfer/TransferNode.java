@@ -54,6 +54,7 @@ final class TransferNode implements Role, LiveStates {
     switch ((TransferMessage) message) {
       case TransferMessage.Request request -> server.handleRequest(sender, request);
       case TransferMessage.Reply reply -> client.handleReply(sender, reply);
+      default -> throw new IllegalArgumentException("unexpected " + message);
     }
   }
 
