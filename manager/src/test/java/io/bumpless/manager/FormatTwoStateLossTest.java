@@ -1,8 +1,8 @@
 package io.bumpless.manager;
 
-import io.bumpless.manager.migration.FormatTwoEntries;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bumpless.manager.migration.FormatTwoEntries;
 import io.bumpless.manager.migration.FormatTwoStateLosses;
 import io.bumpless.manager.state.Change;
 import io.bumpless.manager.state.ClusterState;

@@ -86,7 +86,9 @@ public sealed interface TransferMessage extends WorkerPeerMessage {
   /** Asks for those of {@code images} that the receiver has archived. */
   record OpenArchived(long transferId, List<Image> images) implements Request {}
 
-  /** Asks the receiver to copy the archived snapshots of its components that only the sender has. */
+  /**
+   * Asks the receiver to copy the archived snapshots of its components that only the sender has.
+   */
   record CheckArchive(long transferId) implements TransferMessage {}
 
   /** The sender has done so. */

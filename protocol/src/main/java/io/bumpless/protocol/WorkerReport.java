@@ -28,7 +28,8 @@ public sealed interface WorkerReport extends Message {
    *     ascending order of their streams
    * @param divergenceCount entries, since the restart, whose copies differed
    * @param clusterRevision the revision of this worker's cluster file
-   * @param pendingArchiveSources the workers whose archived snapshots this one has yet to copy, and itself while its peers have yet to check its own
+   * @param pendingArchiveSources the workers whose archived snapshots this one has yet to copy, and
+   *     itself while its peers have yet to check its own
    */
   record Status(
       long id,

@@ -1,6 +1,5 @@
 package io.bumpless.worker;
 
-import io.bumpless.worker.transfer.ArchiveAnnouncer;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.protocol.TransferMessage;
@@ -9,6 +8,7 @@ import io.bumpless.worker.region.ReplicaSet;
 import io.bumpless.worker.replica.RecoveryPath;
 import io.bumpless.worker.replica.ReplicaServices;
 import io.bumpless.worker.snapshot.CheckpointStore;
+import io.bumpless.worker.transfer.ArchiveAnnouncer;
 import io.bumpless.worker.transfer.ArchiveRepair;
 import io.bumpless.worker.transfer.SnapshotRepair;
 import java.util.ArrayList;

@@ -1,7 +1,5 @@
 package io.bumpless.worker;
 
-import java.util.function.Supplier;
-import java.util.List;
 import io.bumpless.protocol.PreparationReport;
 import io.bumpless.protocol.StatusEncoder;
 import io.bumpless.protocol.WorkerCommand;
@@ -10,8 +8,9 @@ import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.trace.EventKind;
 import io.bumpless.worker.region.ReplicaSet;
 import io.bumpless.worker.region.StatusBuilder;
-import io.bumpless.worker.transfer.ArchiveRepair;
+import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**

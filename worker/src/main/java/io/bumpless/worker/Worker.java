@@ -1,6 +1,5 @@
 package io.bumpless.worker;
 
-import java.util.stream.Stream;
 import io.bumpless.engine.State;
 import io.bumpless.engine.WarmUp;
 import io.bumpless.engine.memory.FreedMemory;
@@ -34,6 +33,7 @@ import io.bumpless.worker.transfer.ExportCopier;
 import io.bumpless.worker.transfer.ImageServer;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -111,7 +111,8 @@ public final class Worker implements Role {
         new AssignmentStore<>(
             environment, new WorkerAssembler(), this::indexAssignment, this::applyAssignment);
     reporter =
-        new StatusReporter(environment, replicas, assignments::getAppliedVersion, this::listPendingArchiveSources);
+        new StatusReporter(
+            environment, replicas, assignments::getAppliedVersion, this::listPendingArchiveSources);
   }
 
   @Override

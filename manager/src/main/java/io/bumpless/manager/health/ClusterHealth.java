@@ -1,6 +1,5 @@
 package io.bumpless.manager.health;
 
-import io.bumpless.protocol.WorkerReport;
 import io.bumpless.manager.LeaderContext;
 import io.bumpless.manager.cluster.Layout;
 import io.bumpless.manager.cluster.Observation;
@@ -10,6 +9,7 @@ import io.bumpless.manager.state.Region;
 import io.bumpless.model.NodeRole;
 import io.bumpless.model.Topology;
 import io.bumpless.protocol.GatewayAssignment;
+import io.bumpless.protocol.WorkerReport;
 import io.bumpless.protocol.api.ApiException;
 import io.bumpless.protocol.api.Problem;
 import io.bumpless.protocol.api.StopVerdict;
@@ -191,7 +191,10 @@ public record ClusterHealth(
         .forEach(
             (worker, status) ->
                 status.pendingArchiveSources().stream()
-                    .filter(isSelectedSource.and(observation::isUp).and(source -> !source.equals(worker)))
+                    .filter(
+                        isSelectedSource
+                            .and(observation::isUp)
+                            .and(source -> !source.equals(worker)))
                     .findFirst()
                     .ifPresent(
                         source ->

@@ -52,7 +52,8 @@ public final class CheckpointArchive {
 
   private final Environment environment;
   private final Map<String, CheckpointFile.Index> liveFiles = new LinkedHashMap<>();
-  private final Map<String, List<CheckpointFile.Extent>> releasedExtentsByFile = new LinkedHashMap<>();
+  private final Map<String, List<CheckpointFile.Extent>> releasedExtentsByFile =
+      new LinkedHashMap<>();
   private final Queue<CheckpointFile.Index> archivedFiles =
       new PriorityQueue<>(Comparator.comparingLong(CheckpointArchive::getNewestTick));
 

@@ -1,7 +1,5 @@
 package io.bumpless.worker.transfer;
 
-import io.bumpless.worker.snapshot.CheckpointStore;
-import io.bumpless.runtime.Transport;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.protocol.TransferMessage;
@@ -9,7 +7,9 @@ import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Scheduler;
 import io.bumpless.runtime.Storage;
 import io.bumpless.runtime.StorageFile;
+import io.bumpless.runtime.Transport;
 import io.bumpless.worker.snapshot.CheckpointArchive;
+import io.bumpless.worker.snapshot.CheckpointStore;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -33,8 +33,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Without a pending source, a periodic pass copies the snapshots of this worker's components
  * that only one worker has, such as those that were taken while this one was down. That pass also
- * runs when an {@link ArchiveAnnouncer} asks for it. It asks
- * only the workers with which this process has shared a component.
+ * runs when an {@link ArchiveAnnouncer} asks for it. It asks only the workers with which this
+ * process has shared a component.
  */
 public final class ArchiveRepair {
   private static final Logger LOGGER = LoggerFactory.getLogger(ArchiveRepair.class);
@@ -79,10 +79,7 @@ public final class ArchiveRepair {
   private long coveredTick;
 
   public ArchiveRepair(
-      Environment environment,
-      List<String> workers,
-      CheckpointStore store,
-      ImageClient client) {
+      Environment environment, List<String> workers, CheckpointStore store, ImageClient client) {
     this.environment = environment;
     this.workers = workers;
     this.store = store;
@@ -273,7 +270,10 @@ public final class ArchiveRepair {
           waitingRequestIds.remove(holder, requestId);
           environment
               .transport()
-              .send(holder, Transport.TrafficClass.BULK, new TransferMessage.ArchiveChecked(requestId));
+              .send(
+                  holder,
+                  Transport.TrafficClass.BULK,
+                  new TransferMessage.ArchiveChecked(requestId));
         });
     if (pendingSources.isEmpty()) {
       coveredTick = passWorkers.containsAll(peers) ? newestTick : coveredTick;
