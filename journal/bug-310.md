@@ -25,7 +25,7 @@ So not every majority may decide in the first round. The figures are from `scrip
 | The pair that is usually first at the others | 19.0 | the same: it never left the nearest pair | 37.0 | 89.1 |
 | The farthest pair | 21.2 | 113, 0, 3, 5, 14, 7 | 38.6 | 92.2 |
 | The pair with the least expected square of the sealing time | 19.0 | 42, 0, 3, 0, 50, 8 | 37.1 | 87.0 |
-| **The pair with the least expected fourth power** | 19.0 | 44, 0, 3, 0, 25, 7 | 38.2 | 86.5 |
+| The pair with the least expected fourth power | 19.0 | 44, 0, 3, 0, 25, 7 | 38.2 | 86.5 |
 
 One pair is never slower than all three, because three equal estimates include it. The farthest pair was tried because its worst case with one stalled member is 14 ms, where the nearest pair's is 20.
 It wins only when the central gateway stalls most, so the choice has to follow measurements. "Decide the first round only if all members are equal" has the second row, and "Return to one fast quorum" removes it.
@@ -33,6 +33,18 @@ It wins only when the central gateway stalls most, so the choice has to follow m
 
 **The fix has a price.** Under these stalls it adds 3.5 ms to the median and 4 ms to the p99.9, and 79 cycles were missed instead of 50. A member that hears the third one first also enters the second round,
 which is one more fsync and batch. The worst case is still two hops, so admission is unchanged. In return, no session has to be named: a new substation or a restarted client gets one round at once, and so does a tick with an entry.
+
+**Separate machines then refuted the fourth power.** On 37 of them it chose the 10 ms link to avoid a central gateway that was often a few milliseconds late, and the median tick was sealed at 23 ms instead of 17.6. The simulator's stalls are
+longer, and had hidden that waiting a little is cheaper than a second round. A member now counts as late after 3 ms plus half of the longest link delay, instead of 3 ms, and the square is back. The same runs on a later build:
+
+| choice | missed, by seed | p50, ms | p99.9, ms |
+| --- | --- | --- | --- |
+| Fourth power, 3 ms | 46, 0, 2, 3, 39, 5 | 38.8 | 86.9 |
+| Fourth power, 8 ms | 46, 0, 2, 6, 17, 5 | 38.7 | 87.2 |
+| **Square, 8 ms** | 53, 0, 2, 0, 8, 2 | 37.5 | 86.1 |
+
+A late tick misses up to 20 cycles, so the counts differ by only a few ticks. With slower machines, where 15% of the cycles were missed, 12 further seeds showed no difference. A silent member now leaves the fast quorum without
+waiting for the moving average. The second round refers to the first round's record, so a tick's payloads cross the network six times however many rounds have them.
 
 Not built: each member could decide with a partner of its own, since two members that recover know their own decisions. That needs an fsync of the decision before its release, and by calculation it gains less than the choice of the pair.
 

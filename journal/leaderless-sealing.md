@@ -43,6 +43,18 @@ successor could rotate for ever, which takes three broken links.
 
 The window is one second. It bounds the ticks in flight, and is the delay after which a change of senders or members takes effect.
 
+## A lost site
+
+On 37 separate machines, the other sites missed 62% of their cycles for the 3.3 s in which a lost site's substations were still waited for: the input wait and two rounds sealed those ticks at 55 to 62 ms.
+
+| option | verdict |
+| --- | --- |
+| The fast quorum votes for an incomplete record | Rejected. One fast clock and one ordinary stall would refuse a whole tick |
+| Stop waiting for any regular sender after a few ticks | Rejected. An application that pauses could lose its next input, with no fault anywhere |
+| **Do that only if a member has fallen silent within two ticks of it** | Chosen. The majority rule and the return on any contact stay as they are |
+
+In `SealingLatencyTest`, ticks no longer wait 0.3 s after the loss. This has not run on separate machines.
+
 ## What the models found
 
 | model | bounds | states | planted bugs |

@@ -19,6 +19,13 @@ public sealed interface GroupMessage {
     }
   }
 
+  /**
+   * An {@link Estimate} with the record that the sender has sent in {@code recordRound}. A receiver
+   * that lacks that one waits for a retransmission, which is complete.
+   */
+  record NextEstimate(long tick, SealRecord.Part part, long recordRound, long round, boolean isVote)
+      implements GroupMessage {}
+
   /** Asks the members to include the entries of a record without inputs in their own. */
   record AnnounceEntries(SealRecord entries) implements GroupMessage {}
 

@@ -1,9 +1,12 @@
 package io.bumpless.simulator;
 
+import static java.util.Objects.requireNonNull;
+
 import io.bumpless.gateway.sealing.SealLogEntry;
 import io.bumpless.protocol.Codec;
 import io.bumpless.protocol.GatewayPeerMessage;
 import io.bumpless.protocol.GroupMessage.Estimate;
+import io.bumpless.protocol.GroupMessage.NextEstimate;
 import io.bumpless.protocol.Message;
 import io.bumpless.protocol.SealRecord;
 import io.bumpless.runtime.simulation.SimulatedNetwork;
@@ -30,11 +33,12 @@ final class SealingMonitor implements SimulatedNetwork.Filter {
   /** The hash of a record that survived a power loss without an fsync. */
   private static final int UNKNOWN_HASH = 0;
 
-  private record Round(long incarnation, int groupId, long tick, boolean hasLinks, long round) {}
+  private record Instance(long incarnation, int groupId, long tick, boolean hasLinks) {}
 
-  /** One instance on the link to {@code receiver}, which may repeat its last batch. */
-  private record Route(
-      String receiver, long incarnation, int groupId, long tick, boolean hasLinks) {}
+  private record Round(Instance instance, long round) {}
+
+  /** Rounds rise per receiver, because the last batch to one may be repeated. */
+  private record Route(String receiver, Instance instance) {}
 
   private record Position(String gateway, int groupId, long tick, long position) {}
 
@@ -70,28 +74,43 @@ final class SealingMonitor implements SimulatedNetwork.Filter {
   public boolean acceptMessage(String sender, String receiver, Message message) {
     if (message instanceof GatewayPeerMessage.Batch batch) {
       for (GatewayPeerMessage.Addressed addressed : batch.messages()) {
+        int groupId = addressed.groupId();
         if (addressed.message() instanceof Estimate estimate) {
-          checkEstimate(sender, receiver, batch.incarnation(), addressed.groupId(), estimate);
+          var instance =
+              new Instance(
+                  batch.incarnation(),
+                  groupId,
+                  estimate.getTick(),
+                  estimate.sealRecord().part() == SealRecord.Part.LINKS);
+          checkEstimate(receiver, instance, Digest.of(sender, groupId, estimate));
+        } else if (addressed.message() instanceof NextEstimate next) {
+          var instance =
+              new Instance(
+                  batch.incarnation(), groupId, next.tick(), next.part() == SealRecord.Part.LINKS);
+          int hash =
+              requireNonNull(sentDigests.get(new Round(instance, next.recordRound()))).recordHash();
+          checkEstimate(
+              receiver,
+              instance,
+              new Digest(sender, groupId, next.tick(), next.round(), next.isVote(), hash));
         }
       }
     }
     return true;
   }
 
-  private void checkEstimate(
-      String sender, String receiver, long incarnation, int groupId, Estimate estimate) {
-    Digest digest = Digest.of(sender, groupId, estimate);
+  private void checkEstimate(String receiver, Instance instance, Digest digest) {
     if (!durableDigests.contains(digest) && !durableDigests.contains(digest.withUnknownHash())) {
       throw new AssertionError("P6: an estimate was sent before its fsync: " + digest);
     }
-    boolean hasLinks = estimate.sealRecord().part() == SealRecord.Part.LINKS;
-    Round round = new Round(incarnation, groupId, digest.tick(), hasLinks, digest.round());
-    if (!sentDigests.computeIfAbsent(round, _ -> digest).equals(digest)) {
-      throw new AssertionError("P6: " + sender + " sent two estimates in " + round);
+    if (!sentDigests
+        .computeIfAbsent(new Round(instance, digest.round()), _ -> digest)
+        .equals(digest)) {
+      throw new AssertionError("P6: a second estimate was sent in one round: " + digest);
     }
-    Route route = new Route(receiver, incarnation, groupId, digest.tick(), hasLinks);
-    if (lastRounds.merge(route, digest.round(), Math::max) != digest.round()) {
-      throw new AssertionError("P6: " + sender + " returned to " + round);
+    if (lastRounds.merge(new Route(receiver, instance), digest.round(), Math::max)
+        != digest.round()) {
+      throw new AssertionError("P6: an estimate was sent after a later one: " + digest);
     }
   }
 

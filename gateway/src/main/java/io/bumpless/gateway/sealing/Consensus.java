@@ -1,5 +1,6 @@
 package io.bumpless.gateway.sealing;
 
+import io.bumpless.protocol.GroupMessage;
 import io.bumpless.protocol.GroupMessage.Estimate;
 import io.bumpless.protocol.SealRecord;
 import io.bumpless.protocol.SealRecord.Part;
@@ -172,6 +173,14 @@ final class Consensus {
     }
   }
 
+  void handleNextEstimate(String peer, GroupMessage.NextEstimate next) {
+    LoggedInstance instance = instancesByKey.get(getKey(next.tick(), next.part()));
+    Estimate estimate = instance == null ? null : instance.resolveEstimate(peer, next);
+    if (estimate != null) {
+      handleEstimate(peer, estimate);
+    }
+  }
+
   /** Forgets the estimates of a peer that has restarted, and so may have lost them. */
   void discardEstimates(String peer) {
     instancesByKey.values().forEach(instance -> instance.discardEstimate(peer));
@@ -220,7 +229,7 @@ final class Consensus {
   /** Sends the estimates that have been fsynced, and appends the ticks that are decided. */
   void learnDecisions() {
     for (LoggedInstance instance : instancesByKey.values()) {
-      Estimate due = instance.takeDueEstimate();
+      GroupMessage due = instance.takeDueEstimate();
       if (due != null) {
         sentEndTick = Math.max(sentEndTick, instance.getTick() + 1);
         if (instance.getTick() >= decided.getEndTick()) {

@@ -16,11 +16,11 @@ final class FastQuorumSelector {
   /** What a round takes besides the link delay. */
   private static final double ROUND_OVERHEAD_US = 1_000;
 
-  /** Deadlines are missed in the tail, so a rare long tick outweighs many slightly longer ones. */
-  private static final int COST_EXPONENT = 4;
+  /** Deadlines are missed in the tail, so a long tick counts more than in proportion. */
+  private static final int COST_EXPONENT = 2;
 
   /** A fast quorum is replaced only by one that costs at most this share of its cost. */
-  private static final double MAX_COST_RATIO = 0.7;
+  private static final double MAX_COST_RATIO = 0.85;
 
   private record Report(List<PeerTiming> timings, long expiryNs) {}
 

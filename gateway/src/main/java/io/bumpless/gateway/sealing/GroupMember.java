@@ -109,6 +109,7 @@ final class GroupMember {
   void submitInput(String substation, long tick, Value payload) {
     InputSources.Source source = sources.recordContact(substation);
     if (source != null) {
+      source.recordInput(tick);
       for (int index = 0; index < source.streamIds.size(); index++) {
         collector.storeInput(tick, source.streamIds.getInt(index), payload);
       }
@@ -126,6 +127,7 @@ final class GroupMember {
     long nowNs = clock.getMonotonicNs();
     switch (message) {
       case GroupMessage.Estimate estimate -> handleEstimate(gateway, estimate, nowNs);
+      case GroupMessage.NextEstimate next -> consensus.handleNextEstimate(gateway, next);
       case GroupMessage.Progress progress -> handleProgress(gateway, progress, nowNs);
       case GroupMessage.AnnounceEntries announcement ->
           entries.addEntries(announcement.entries(), starter.getNextTick());
@@ -143,7 +145,8 @@ final class GroupMember {
       case GroupMessage.ForwardActivate forward -> activation.handleActivate(forward.request());
     }
     // An estimate that arrives after the decision changes nothing.
-    if (!(message instanceof GroupMessage.Estimate)) {
+    if (!(message instanceof GroupMessage.Estimate
+        || message instanceof GroupMessage.NextEstimate)) {
       requestPoll();
     }
   }
@@ -182,7 +185,12 @@ final class GroupMember {
 
   /** Repeats the messages whose loss would otherwise go unnoticed. */
   void sendHeartbeat() {
-    sources.checkConnections(clock.getMonotonicNs());
+    long nowNs = clock.getMonotonicNs();
+    long silenceTick = lateness.findSilenceTick(nowNs);
+    if (silenceTick > 0) {
+      sources.dropSourcesOfLostSite(silenceTick, starter.getNextTick());
+    }
+    sources.checkConnections(nowNs);
     sendProgress();
     recovery.requestStates();
     activation.announceOpenAttempt();
@@ -347,7 +355,7 @@ final class GroupMember {
             admission.getStalledStreamIds(),
             admission.getPunctualStreamIds(),
             sources.getUnheardStreamIds(),
-            lateness.listTimings());
+            lateness.listTimings(clock.getMonotonicNs()));
     configurationProposer.addReport(members.getOwnName(), progress, clock.getMonotonicNs());
     members.sendToHosts(progress);
   }

@@ -1,6 +1,8 @@
 package io.bumpless.gateway.sealing;
 
+import io.bumpless.protocol.GroupMessage;
 import io.bumpless.protocol.GroupMessage.Estimate;
+import io.bumpless.protocol.GroupMessage.NextEstimate;
 import io.bumpless.protocol.Membership;
 import io.bumpless.protocol.SealRecord;
 import io.bumpless.runtime.trace.EventKind;
@@ -29,6 +31,9 @@ final class LoggedInstance {
 
   /** This member's newest estimate that this process has fsynced. */
   private @Nullable Estimate durable;
+
+  /** The estimate that the peers have, unless they have asked for it again. */
+  private @Nullable Estimate sent;
 
   private @Nullable SealRecord decision;
   private boolean isSendDue;
@@ -88,6 +93,12 @@ final class LoggedInstance {
     isDerivationDue = true;
   }
 
+  /** Returns the estimate that {@code next} stands for, or null if its record has not arrived. */
+  @Nullable Estimate resolveEstimate(String peer, NextEstimate next) {
+    SealRecord sealed = instance.findRecord(peer, next.recordRound());
+    return sealed == null ? null : new Estimate(next.round(), next.isVote(), sealed);
+  }
+
   void discardEstimate(String peer) {
     instance.discardEstimate(peer);
   }
@@ -105,15 +116,24 @@ final class LoggedInstance {
     if (durable != null && nowNs >= nextRetransmissionNs) {
       int doublingCount = Math.min(retransmissionCount++, MAX_RETRANSMISSION_DOUBLINGS);
       nextRetransmissionNs = nowNs + (MIN_RETRANSMISSION_INTERVAL_NS << doublingCount);
+      sent = null;
       isSendDue = true;
     }
   }
 
   /** Returns this member's newest fsynced estimate once, if it is due to be sent. */
-  @Nullable Estimate takeDueEstimate() {
-    Estimate due = isSendDue ? durable : null;
+  @Nullable GroupMessage takeDueEstimate() {
+    Estimate due = durable;
+    Estimate previous = sent;
+    if (!isSendDue || due == null) {
+      return null;
+    }
     isSendDue = false;
-    return due;
+    sent = due;
+    return previous != null && TickInstance.isSameRecord(previous, due)
+        ? new NextEstimate(
+            tick, due.sealRecord().part(), previous.round(), due.round(), due.isVote())
+        : due;
   }
 
   boolean isAdvanceDue(long nowNs) {

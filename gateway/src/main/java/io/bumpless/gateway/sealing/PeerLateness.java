@@ -11,7 +11,11 @@ final class PeerLateness {
   /** The weight of the newest tick in the moving average. */
   private static final double TICK_WEIGHT = 1.0 / 64;
 
-  private static final long TOLERANCE_NS = 3_000_000;
+  /** Added to half of the longest link delay. A shorter wait costs less than a second round. */
+  private static final long MIN_TOLERANCE_NS = 3_000_000;
+
+  /** A peer is silent once its estimate is this much overdue, and it lacks two ticks. */
+  private static final long SILENCE_TIMEOUT_NS = 50_000_000;
 
   private static final class Peer {
     long endTick;
@@ -20,6 +24,10 @@ final class PeerLateness {
     long awaitedEndTick;
 
     long dueNs;
+
+    /** When the oldest estimate that is missing was late. */
+    long oldestDueNs;
+
     double lateShare;
 
     boolean isAwaited() {
@@ -45,10 +53,15 @@ final class PeerLateness {
     if (endTick == ownEndTick) {
       return;
     }
+    long previousEndTick = ownEndTick;
     ownEndTick = endTick;
+    long toleranceNs = MIN_TOLERANCE_NS + members.getMaxDelayNs() / 2;
     for (String gateway : members.getCurrent().gateways()) {
       if (!gateway.equals(members.getOwnName())) {
-        awaitEstimate(getPeer(gateway), nowNs, members.getDelayNs(gateway));
+        Peer peer = getPeer(gateway);
+        long dueNs = nowNs + members.getDelayNs(gateway) + toleranceNs;
+        peer.oldestDueNs = peer.endTick >= previousEndTick ? dueNs : peer.oldestDueNs;
+        awaitEstimate(peer, nowNs, dueNs);
       }
     }
   }
@@ -58,22 +71,42 @@ final class PeerLateness {
     if (peer.isAwaited() && endTick >= peer.awaitedEndTick) {
       peer.addSample(nowNs > peer.dueNs);
     }
-    peer.endTick = Math.max(peer.endTick, endTick);
+    if (endTick > peer.endTick) {
+      peer.endTick = endTick;
+      peer.oldestDueNs = nowNs;
+    }
   }
 
-  List<PeerTiming> listTimings() {
+  /** Returns the first tick that a silent member has not started, or 0 if none is silent. */
+  long findSilenceTick(long nowNs) {
+    long tick = 0;
+    for (String gateway : members.getCurrent().gateways()) {
+      if (!gateway.equals(members.getOwnName()) && isSilent(getPeer(gateway), nowNs)) {
+        tick = Math.max(tick, getPeer(gateway).endTick);
+      }
+    }
+    return tick;
+  }
+
+  /** A silent member is always late, so that it leaves the fast quorum at once. */
+  List<PeerTiming> listTimings(long nowNs) {
     List<PeerTiming> timings = new ArrayList<>(2);
     List<String> gateways = members.getCurrent().gateways();
     for (String gateway : gateways) {
       if (gateways.contains(members.getOwnName()) && !gateway.equals(members.getOwnName())) {
-        int latePermille = (int) (1000 * getPeer(gateway).lateShare);
+        Peer peer = getPeer(gateway);
+        int latePermille = isSilent(peer, nowNs) ? 1000 : (int) (1000 * peer.lateShare);
         timings.add(new PeerTiming(gateway, members.getDelayNs(gateway) / 1000, latePermille));
       }
     }
     return timings;
   }
 
-  private void awaitEstimate(Peer peer, long nowNs, long delayNs) {
+  private boolean isSilent(Peer peer, long nowNs) {
+    return peer.endTick + 2 <= ownEndTick && nowNs > peer.oldestDueNs + SILENCE_TIMEOUT_NS;
+  }
+
+  private void awaitEstimate(Peer peer, long nowNs, long dueNs) {
     if (peer.isAwaited() && nowNs > peer.dueNs) {
       peer.addSample(true);
     }
@@ -81,7 +114,7 @@ final class PeerLateness {
       peer.addSample(false);
     } else if (!peer.isAwaited()) {
       peer.awaitedEndTick = ownEndTick;
-      peer.dueNs = nowNs + delayNs + TOLERANCE_NS;
+      peer.dueNs = dueNs;
     }
   }
 

@@ -43,6 +43,12 @@ final class TickInstance {
     return own == null ? null : own.estimate();
   }
 
+  /** Returns the record of the newest estimate of {@code peer}, if that is of {@code round}. */
+  @Nullable SealRecord findRecord(String peer, long round) {
+    Held held = findHeld(peer);
+    return held == null || held.estimate().round() != round ? null : held.estimate().sealRecord();
+  }
+
   /** Returns when this member entered its round, or {@link Long#MAX_VALUE} if it is in none. */
   long getRoundStartNs() {
     Held own = findHeld(ownName);

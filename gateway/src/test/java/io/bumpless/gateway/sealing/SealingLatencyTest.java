@@ -4,6 +4,7 @@ import static io.bumpless.gateway.sealing.InputFeed.ALL_PRESENT_MASK;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bumpless.model.Timing;
+import io.bumpless.protocol.Codec;
 import io.bumpless.protocol.GatewayPeerMessage;
 import io.bumpless.runtime.simulation.SimulatedNode;
 import java.util.List;
@@ -32,7 +33,7 @@ class SealingLatencyTest {
     assertLatency(ALL_PRESENT_MASK, HOP_US);
     cluster.gateways.get(gatewayIndex).setPaused(true);
     assertLatency(ALL_PRESENT_MASK, 2 * HOP_US);
-    cluster.runForMs(SELECTION_MS - 1_000);
+    cluster.runForMs(500);
     assertLatency(ALL_PRESENT_MASK, HOP_US);
   }
 
@@ -86,6 +87,53 @@ class SealingLatencyTest {
 
     cluster.feed.setSentMask(ALL_PRESENT_MASK);
     assertLatency(ALL_PRESENT_MASK, HOP_US);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void substationThatIsLostWithAMemberIsAwaitedOnlyBriefly(int gatewayIndex) {
+    cluster.gateways.get(gatewayIndex).crash();
+    cluster.feed.setSentMask(WITHOUT_FIRST_MASK);
+    cluster.feed.setConnectedMask(WITHOUT_FIRST_MASK);
+    cluster.runForMs(300);
+    assertLatency(WITHOUT_FIRST_MASK, 2 * HOP_US);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void substationThatPausesByItselfIsAwaited(boolean isMemberDown) {
+    cluster.gateways.getFirst().setPaused(isMemberDown);
+    cluster.runForMs(200);
+    cluster.feed.setSentMask(WITHOUT_FIRST_MASK);
+    cluster.feed.setConnectedMask(WITHOUT_FIRST_MASK);
+    long firstTick = cluster.getTick() + 2;
+    cluster.runForMs(1_500);
+    assertThat(cluster.history.getReleasesBetween(firstTick, cluster.getTick()))
+        .isNotEmpty()
+        .allMatch(release -> release.latencyUs() > TIMING.inputWaitUs());
+  }
+
+  @Test
+  void memberSendsEachRecordOncePerPeer() {
+    cluster.feed.paddingBytes = 1_000;
+    cluster.feed.setSentMask(WITHOUT_FIRST_MASK);
+    Codec<GatewayPeerMessage> codec = Codec.of(GatewayPeerMessage.class);
+    long[] sizeBytes = {0};
+    cluster
+        .simulation
+        .getNetwork()
+        .addFilter(
+            (_, _, message) -> {
+              sizeBytes[0] +=
+                  message instanceof GatewayPeerMessage batch ? codec.encode(batch).length : 0;
+              return true;
+            });
+
+    cluster.runForMs(1_000);
+
+    // Each tick takes two rounds, in two groups with three inputs each.
+    double copyCount = sizeBytes[0] / (TIMING.rateHz() * 2 * 3 * 1_000.0);
+    assertThat(copyCount).isBetween(5.8, 6.5);
   }
 
   @Test

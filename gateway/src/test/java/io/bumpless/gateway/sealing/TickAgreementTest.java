@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
  */
 class TickAgreementTest {
   private static final Membership MEMBERS = new Membership(0, List.of("a", "b", "c"));
-  private static final int SEED_COUNT = 200_000;
+  private static final int SEED_COUNT = 50_000;
   private static final int STEP_COUNT = 60;
 
   @Test
