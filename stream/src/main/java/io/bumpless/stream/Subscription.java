@@ -18,8 +18,6 @@ import org.jspecify.annotations.Nullable;
  * time. It returns to all when they stop, or when its {@link HedgePolicy} says so.
  */
 public final class Subscription {
-  private static final long GAP_RETRY_NS = 20_000_000;
-
   /** How long a publisher that has answered without a frame is left alone. */
   private static final long UNAVAILABLE_RETRY_NS = 700_000_000;
 
@@ -27,29 +25,23 @@ public final class Subscription {
   private static final int MAX_STALLED_CHECK_COUNT = 10;
 
   /** Consumed ticks are kept for this long, to be compared with the slowest publisher's copies. */
-  private static final int COMPARED_TICKS = 2;
-
-  /** A difference between unvoted replicas is reported for this long. Snapshots show it later. */
-  private static final long DIFFERENCE_REPORT_NS = 5_000_000_000L;
+  static final int COMPARED_TICKS = 2;
 
   private final StreamHub hub;
   private final int[] streamIds;
-  private final long firstEpoch;
   private final FrameVoter voter;
   private final ReceiveWindow window;
   private final HedgePolicy hedgePolicy;
+  private final RequestSender requests;
+  private final DivergenceReporter divergences;
 
   private Runnable onFrames;
   private StreamRoute route;
   private Publisher[] publishers = {};
-  private int id;
   private int pipeline;
 
   /** Negative before the first check, which can come before any publisher could answer. */
   private long endTickAtLastCheck = -1;
-
-  private long differingTick = Long.MAX_VALUE;
-  private long differenceExpiryNs;
 
   /** Whether the own pipeline's publisher is another node, which can stall while this one runs. */
   private boolean isHedgeable;
@@ -84,14 +76,15 @@ public final class Subscription {
     this.route = route;
     this.pipeline = pipeline;
     this.onFrames = onFrames;
-    firstEpoch = start.epoch();
-    voter = new FrameVoter(route, start.skipsGaps(), hub.frameViews, this::handleOutvoted);
+    divergences = new DivergenceReporter(hub, streamIds, route);
+    voter = new FrameVoter(route, start.skipsGaps(), hub.frameViews, divergences);
     window = new ReceiveWindow(hub, voter);
+    requests = new RequestSender(hub, streamIds, start.epoch(), voter, window);
     hedgePolicy = new HedgePolicy(hub, this::handleOverdueFrame);
     if (start.tick() != StreamMessage.NEWEST_TICK) {
       voter.restartAt(start.tick());
     }
-    id = hub.addSubscription(this);
+    requests.startGeneration(hub.addSubscription(this), route.generation());
     updatePublishers();
   }
 
@@ -132,7 +125,7 @@ public final class Subscription {
     voter.restartAt(tick);
     for (Publisher publisher : publishers) {
       publisher.isExpired = false;
-      sendSubscribe(publisher, false);
+      requests.sendSubscribe(publisher, false);
     }
   }
 
@@ -154,7 +147,7 @@ public final class Subscription {
       if (publisher.isExpired
           && !publisher.peer.isSilent(hub.getMonotonicNs())
           && !route.isQuorum(voteMask)) {
-        sendSubscribe(publisher, true);
+        requests.sendSubscribe(publisher, true);
         voteMask |= publisher.voteMask;
       }
     }
@@ -166,11 +159,10 @@ public final class Subscription {
       return;
     }
     if (newRoute.generation() != route.generation()) {
-      // A new identifier fences the frames of the old generation that are still in flight.
       unsubscribeAll();
-      id = hub.addSubscription(this);
-      differingTick = Long.MAX_VALUE;
+      requests.startGeneration(hub.addSubscription(this), newRoute.generation());
     }
+    divergences.setRoute(newRoute);
     route = newRoute;
     pipeline = newPipeline;
     long endTick = getEndTick();
@@ -209,11 +201,7 @@ public final class Subscription {
       publisher.copies.restartAt(0);
     }
     if (voter.isOrdered() && frame.tick > voter.getMissingTick(publisher)) {
-      if (publisher.isSubscribed && hub.getMonotonicNs() >= publisher.nextRequestNs) {
-        sendSubscribe(publisher, false);
-      }
-      publisher.nextRequestNs =
-          Math.min(publisher.nextRequestNs, hub.getMonotonicNs() + GAP_RETRY_NS);
+      requests.requestMissingFrames(publisher);
       return;
     }
     publisher.isExpired = false;
@@ -235,7 +223,7 @@ public final class Subscription {
       hub.getTracer()
           .recordRange(
               EventKind.FRAME_ACCEPTED,
-              id,
+              requests.getSubscriptionId(),
               Math.max(endTick, getFirstTick()),
               getEndTick(),
               publisher.peer.name);
@@ -278,15 +266,13 @@ public final class Subscription {
     }
     for (Publisher publisher : publishers) {
       if (!needsOtherPipelines && !publisher.isInOwnPipeline) {
-        sendUnsubscribe(publisher);
+        requests.sendUnsubscribe(publisher);
       } else if (!publisher.isSubscribed) {
-        sendSubscribe(publisher, false);
+        requests.sendSubscribe(publisher, false);
       } else if (publisher.recentEndTick == 0 && nowNs >= publisher.nextRequestNs) {
-        sendRequest(publisher, false, true);
-      } else if (isRenewalDue && mayDeferRenewal) {
-        publisher.peer.addDeferredControl(createRenewal());
+        requests.sendProbe(publisher);
       } else if (isRenewalDue) {
-        sendRenew(publisher);
+        requests.sendRenew(publisher, mayDeferRenewal);
       }
       publisher.recentEndTick = 0;
     }
@@ -299,9 +285,10 @@ public final class Subscription {
 
   /** Adds this subscription's facts to the mutable lists of {@code report}. */
   void addToReport(StreamReport report, long nowNs) {
-    differingTick = nowNs < differenceExpiryNs ? differingTick : Long.MAX_VALUE;
     long disputedTick =
-        Math.min(differingTick, isStalled ? voter.findDisputedTick() : Long.MAX_VALUE);
+        Math.min(
+            divergences.pollDifferingTick(nowNs),
+            isStalled ? voter.findDisputedTick() : Long.MAX_VALUE);
     if (disputedTick != Long.MAX_VALUE) {
       report.disputes().add(new StreamReport.Position(streamIds[0], disputedTick));
     }
@@ -350,7 +337,7 @@ public final class Subscription {
     }
     Arrays.stream(publishers)
         .filter(publisher -> !updated.contains(publisher))
-        .forEach(this::sendUnsubscribe);
+        .forEach(requests::sendUnsubscribe);
     publishers = updated.toArray(Publisher[]::new);
     voter.setPublishers(route, publishers);
     isHedgeable =
@@ -367,7 +354,7 @@ public final class Subscription {
   private void handleOverdueFrame() {
     for (Publisher publisher : publishers) {
       if (publisher.isInOwnPipeline && publisher.isSubscribed) {
-        sendRequest(publisher, false, true);
+        requests.sendProbe(publisher);
       }
     }
     subscribeToAll();
@@ -376,7 +363,7 @@ public final class Subscription {
   private void subscribeToAll() {
     for (Publisher publisher : publishers) {
       if (!publisher.isSubscribed) {
-        sendSubscribe(publisher, false);
+        requests.sendSubscribe(publisher, false);
       }
     }
   }
@@ -393,41 +380,9 @@ public final class Subscription {
   private void extendWindow() {
     if (window.extendIfHalfUsed()) {
       for (Publisher publisher : publishers) {
-        sendRenew(publisher);
+        requests.sendRenew(publisher, false);
       }
     }
-  }
-
-  private void sendSubscribe(Publisher publisher, boolean isReplay) {
-    publisher.nextRequestNs = hub.getMonotonicNs() + GAP_RETRY_NS;
-    sendRequest(publisher, isReplay, false);
-  }
-
-  private void sendRequest(Publisher publisher, boolean isReplay, boolean isProbe) {
-    publisher.isSubscribed = true;
-    publisher.peer.recordRequest(hub.getMonotonicNs());
-    long firstTick =
-        voter.isOrdered() ? voter.getMissingTick(publisher) : StreamMessage.NEWEST_TICK;
-    publisher.peer.addControl(
-        new StreamMessage.Subscribe(
-            id,
-            streamIds,
-            firstTick,
-            firstEpoch,
-            window.grantEndTick(),
-            route.generation(),
-            isReplay,
-            isProbe));
-  }
-
-  private void sendRenew(Publisher publisher) {
-    if (publisher.isSubscribed) {
-      publisher.peer.addControl(createRenewal());
-    }
-  }
-
-  private StreamMessage.Renew createRenewal() {
-    return new StreamMessage.Renew(id, getEndTick() - COMPARED_TICKS, window.getEndTick());
   }
 
   /** Returns true if {@code publisher} is asked only in case the own pipeline stalls. */
@@ -435,38 +390,9 @@ public final class Subscription {
     return isHedgeable && isOwnPipelineAlive && !publisher.isInOwnPipeline;
   }
 
-  private void sendUnsubscribe(Publisher publisher) {
-    if (publisher.isSubscribed) {
-      publisher.isSubscribed = false;
-      publisher.isExpired = false;
-      publisher.isSuspect = false;
-      publisher.peer.addControl(new StreamMessage.Unsubscribe(id));
-    }
-  }
-
   private void unsubscribeAll() {
-    Arrays.stream(publishers).forEach(this::sendUnsubscribe);
+    Arrays.stream(publishers).forEach(requests::sendUnsubscribe);
     publishers = new Publisher[0];
-    hub.removeSubscription(id);
-  }
-
-  private void handleOutvoted(Publisher publisher, Frame wrong, Frame right) {
-    hub.recordDivergence(publisher.peer.name, streamIds[0], right.tick);
-    // With a quorum of one, two copies cannot tell which is right. Both must recompute.
-    if (route.quorum() == 1) {
-      if (differingTick == Long.MAX_VALUE && route.hasUnvotedReplicas()) {
-        differingTick = right.tick;
-        differenceExpiryNs = hub.getMonotonicNs() + DIFFERENCE_REPORT_NS;
-      }
-      return;
-    }
-    publisher.isSuspect |= !publisher.isInOwnPipeline;
-    for (int slot = 0; slot < streamIds.length; slot++) {
-      if (!wrong.hasSameSlot(right, slot)) {
-        publisher.peer.addControl(
-            new StreamMessage.Outvoted(
-                streamIds[slot], right.tick, hub.isTrusted() || publisher.isInOwnPipeline));
-      }
-    }
+    hub.removeSubscription(requests.getSubscriptionId());
   }
 }
