@@ -34,8 +34,13 @@ The runs with 3.7%, 71% and 61% came half an hour later, and their generator was
 
 With the rig and three gateways on ten cores, 1,600 substations still miss 93%, against 100%. The rig logs 412 failed connections instead of 15,097, but its clients take five of the cores.
 
+## Fewer connections
+
+A client kept a session with every configured gateway, which for 2,400 clients and twelve gateways is 28,800 connections and as many heartbeats a second. It now asks three at a time for locations, and only
+while a substation is unlocated or its own gateways are silent. It opens a bulk connection only for a result that may be lost: when a later command has arrived, or none for a second.
+
 ## What stands in the way of 2,400 at 60 Hz
 
 - A client loop needs 26 to 28 us per connection and tick on this virtual machine. Two thirds are kernel time, of which sending, with the receiver's half of loopback, is the most. Only fewer system calls would lower that, as with io_uring.
 - The cycle loop needs 7 to 9 us, so one gateway ends at about 110,000 inputs a second. The target needs each substation's three gateways to be chosen from at least six.
-- The Java client needs 44 us, which for three gateways each is 19 cores. It should also not open a bulk connection while its gateways are behind.
+- The Java client needs 44 us, which for three gateways each is 19 cores.

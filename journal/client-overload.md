@@ -25,6 +25,14 @@ The cycle is still reported, and its answer still comes from the gateways, becau
 ### The first fix was not enough
 
 With 60 inputs of 64 KiB per tick, 1,286 cycles were still reported over a second late, the worst at 1.6 s. Their inputs had left on time. Netty runs queued tasks for up to a second before it fetches the due timers,
-and each tick's task took longer than the period. Tasks now only append to an `InputQueue`, and each turn sends 512 KiB of it. The latest report of that load then came 109 ms after the start of its tick.
+and each tick's task took longer than the period. Tasks now only append to an `InputQueue`, and each turn sends 512 KiB of it.
+
+| latest report after the start of a tick, ms; three alternating runs | before | after |
+| --- | --- | --- |
+| 5,600 substations on ten cores | 2,643; 2,612; 1,932 | 477; 524; 357 |
+| 60 inputs of 64 KiB on six cores | 1,811; 203; 727 | 666; 108; 814 |
+
+The limit is 1,100 ms. It still failed for 5,600 substations on six cores, at up to 5.6 s, and for 2,000 on six cores with 9% steal, at 2.4 s. In the first, the inputs were that late themselves, because the client's loop
+did not run. On ten cores with 20% steal, the rig's own young collections took up to 2.1 s.
 
 `InputQueueTest`, `SubstationRoleTest` and `ClientOverloadTest` cover these rules.

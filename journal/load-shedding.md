@@ -27,11 +27,13 @@ A refused input is still received and decrypted. The client therefore sends smal
 
 ## Measurements
 
-The same load on six cores, without the start-up cache, so all code was cold at first. One run each, at 1% steal.
+The same load on six quiet cores, in three alternating runs of 30 s from a cold start. The other cores of the machine ran two further clusters.
 
-| | cycles of the 340 small substations | large substations on time |
+| | missed, of the 204,000 cycles of the 340 small substations | large substations on time, of 60 |
 | --- | --- | --- |
-| Before | Nearly all missed | None, for most seconds |
-| After | Missed for the first 6 s. Then 1,471 of 183,600, all in one second | Rose from 6 to between 14 and 29 |
+| Before | Over 99% in each run | None in nearly every second |
+| After: the first 4 s, until the limit has settled | 12,580; 5,100; 16,320 | At most 8 |
+| After: the other 26 s | 1,740; 0; 320 | Mostly 20 to 30 |
 
-The cause of that one second was not found.
+The later misses came in single seconds, as the limit passed what the cores can serve. So the small substations are protected, but not perfectly. Admission cannot prevent the overload, because a network file declares no sizes;
+`plan` only warns of a group that inputs of 1 KiB would overload.
