@@ -16,6 +16,9 @@ the replacement is then planned as a reset. Failing the steps at once was reject
 **Not fixable.** The state after a tick is by definition the result of that tick's version. If no node has its JAR, or its constructor always fails, nothing can compute it.
 Stepping those ticks with the successor was rejected: its inputs can differ, and its outputs would replace delivered ones.
 
+`plan` and `apply` now warn before such a replacement. A refusal was not built: the last attempt to load the code comes only with the change, and recovers every step if the cause has passed.
+It would have to be a precondition of the commit, with an option that accepts the loss.
+
 **Cost.** A library that reads a system property this way gets the default, where its step would have failed.
 
 **Tests.** `AdmittedCodeTest`, and in `FailingComponentTest`, `reportsUnloadableCodeAndResumesAfterAChange` and `successorOfUnloadableCodeKeepsTheDeliveredTicks`.

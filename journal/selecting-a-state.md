@@ -90,6 +90,10 @@ The first refusal was useless, which a run with the real release showed. While t
 Gateways and workers on earlier data now write nothing until a leader has sent them a command.
 
 Reverts of log format 2 keep their own rules, because a later format can finish one. `FormatTwoRevertRules` has them all. Converting such a revert at start-up was rejected: the entries that follow it in the log already depend on those rules.
+So `logVersion` stays in a revert, and with it `Requeue`, which repairs what such a revert can cause. `requeuedEpochs` stays because it is data that only the entry has.
+
+The other flags left the live records. An entry's stored version tells `isFormatThree` and `waitsForChanges`, so `FormatTwoEntries` applies such an entry by today's rules, and then drops what its release dropped.
+A copy of all the old entries and their state machine in the migration package would remove the rest, but is over 2,000 lines.
 
 ## Mistakes that the simulator found
 

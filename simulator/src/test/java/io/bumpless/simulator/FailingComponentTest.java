@@ -13,6 +13,8 @@ import io.bumpless.model.Sha256;
 import io.bumpless.model.SubstationSpec;
 import io.bumpless.protocol.ArtifactMessage;
 import io.bumpless.protocol.api.Administration;
+import io.bumpless.protocol.api.ChangePreview;
+import io.bumpless.protocol.api.ChangeRequest;
 import io.bumpless.protocol.api.ChangeState;
 import io.bumpless.protocol.api.ChangeStatus;
 import io.bumpless.protocol.api.NetworkCut;
@@ -305,6 +307,25 @@ class FailingComponentTest {
         .filteredOn(result -> result.tick() >= change.activationTick() && result.command() != null)
         .isNotEmpty()
         .noneMatch(result -> result.hasFailed());
+  }
+
+  @Test
+  void planWarnsThatTheSuccessorOfUnloadableCodeMayLackInputs() throws IOException {
+    fixture.applyNetwork(createNetwork(1, 0));
+    fixture.waitForNextCut();
+    restartWorkersWithoutJar();
+    denyJarPermanently();
+    fixture.waitUntil(
+        () -> listProblemKinds(fixture).contains(Problem.Kind.LOAD_FAILED), "the load fails");
+    var request =
+        new ChangeRequest(
+            "successor", createNetwork(2, Long.MAX_VALUE, uploadRebuiltJar()), null, false, "");
+
+    ChangePreview preview =
+        fixture.callLeader(service -> service.previewChange("operator", request));
+
+    assertThat(preview.plan().warnings())
+        .anyMatch(warning -> warning.contains("may lack the inputs since the last checkpoint"));
   }
 
   @Test

@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Plans the first network of a cluster that does not run, as its manager would. */
 public final class OfflinePlanner {
@@ -50,6 +51,6 @@ public final class OfflinePlanner {
     PlanReport report =
         PlanReporter.reportInitialNetwork(
             Placement.planInitialNetwork(topology, new Mode(network.timing(), substations, tasks)));
-    return PlanAdvice.addWarnings(report, topology, network, diff);
+    return PlanAdvice.addWarnings(report, topology, network, diff, Set.of());
   }
 }

@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -49,9 +50,22 @@ final class PlanAdvice {
 
   /** {@code diff} leads from the running network to the valid {@code network}. */
   static PlanReport addWarnings(
-      PlanReport report, Topology topology, Network network, NetworkDiff diff) {
+      PlanReport report,
+      Topology topology,
+      Network network,
+      NetworkDiff diff,
+      Set<String> unloadableNames) {
     List<String> warnings = new ArrayList<>(report.warnings());
     describeTwoReplicas(diff).ifPresent(warnings::add);
+    diff.components().stream()
+        .filter(edit -> edit.after() != null && edit.changesDefinition())
+        .map(NetworkDiff.ComponentEdit::name)
+        .filter(unloadableNames::contains)
+        .map(
+            name ->
+                "no host can load the running version of %s, so its successor may lack the inputs since the last checkpoint; to keep them, remove the cause that `bumpless status` names, and restart its workers first"
+                    .formatted(name))
+        .forEach(warnings::add);
     PlanAdvice advice = new PlanAdvice(network);
     advice
         .describeGatewayCount(topology.getNames(NodeRole.GATEWAY).size())

@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -174,7 +175,11 @@ public final class PlanningService {
                     new ChangePreview(
                         inspection.errors().isEmpty()
                             ? PlanAdvice.addWarnings(
-                                plan.report(), context.topology(), network, inspection.diff())
+                                plan.report(),
+                                context.topology(),
+                                network,
+                                inspection.diff(),
+                                listUnloadableNames())
                             : plan.report(),
                         inspection.diff(),
                         undoneEdits));
@@ -208,6 +213,22 @@ public final class PlanningService {
       }
     }
     return sizesByName;
+  }
+
+  /** Returns the components with a checkpoint whose running version no host can load. */
+  private Set<String> listUnloadableNames() {
+    Deployment deployment = context.getState().getDesired().deployment();
+    Observation observation = context.monitor().observe();
+    if (observation.workers().values().stream().allMatch(status -> status.failures().isEmpty())) {
+      return Set.of();
+    }
+    return deployment.listRunningComponents().stream()
+        .filter(component -> !deployment.hasNoCheckpoint(component))
+        .filter(
+            component ->
+                observation.isUnloadable(component, component.revisions().getLast().epoch()))
+        .map(component -> component.spec().name())
+        .collect(Collectors.toSet());
   }
 
   /** An unknown import or component is refused once the change is submitted. */
