@@ -37,6 +37,7 @@ public final class Fragment extends Job {
   private final List<ReplicaRevision> revisions;
   private final Replica[] replicas;
   private final Set<Integer> inputStreamIds = new TreeSet<>();
+  private final int firstStreamId;
   private final long newestRevisionEpoch;
   private final long wcetUs;
   private final boolean stepsWhenAbsent;
@@ -48,6 +49,7 @@ public final class Fragment extends Job {
 
   private @Nullable TickCursor cursor;
   private @Nullable FragmentOutputs outputs;
+  private @Nullable CheckpointTask checkpointTask;
   private long nextTick;
   private long endTick;
   private long readyEndTick;
@@ -74,6 +76,7 @@ public final class Fragment extends Job {
     this.revisions = revisions;
     nextTick = firstTick;
     replicas = revisions.stream().map(ReplicaRevision::getReplica).toArray(Replica[]::new);
+    firstStreamId = replicas[0].getStreamId();
     revisions.forEach(revision -> inputStreamIds.addAll(revision.getInputStreamIds()));
     revisions.forEach(revision -> inputStreamIds.remove(revision.getReplica().getStreamId()));
     newestRevisionEpoch =
@@ -157,6 +160,7 @@ public final class Fragment extends Job {
       nextTick = epochs.getActivationTick(plan.firstEpoch());
       seekInputs(inputs.set);
     }
+    finishCheckpointAtEnd();
     scheduleIfReady();
   }
 
@@ -170,6 +174,7 @@ public final class Fragment extends Job {
 
   void close() {
     isClosed = true;
+    finishCheckpoint();
     inputs.set.close();
     finishOutputs();
   }
@@ -209,6 +214,7 @@ public final class Fragment extends Job {
         || (host.isTemporary() && outputs != null && outputs.isFull())) {
       return false;
     }
+    finishCheckpoint();
     long epoch = inputs.readFrames(nextTick);
     if (!isValidEpoch(epoch) || (program == null && !compileProgram())) {
       return false;
@@ -299,12 +305,23 @@ public final class Fragment extends Job {
     if (tick == replicas[0].getPlan().getHaltTick()) {
       getReplicas().forEach(replica -> replica.getHaltEvidence().writeSnapshot());
     } else if (tick == schedule.getLastTick(tick)) {
-      for (Replica replica : replicas) {
-        if (tick > replica.getPlan().cutTick()
-            && services.writer().isSnapshotNeeded(replica.getStreamId(), tick, schedule)) {
-          services.writer().write(replica.openImage());
-        }
-      }
+      checkpointTask = new CheckpointTask(services, replicas, tick, schedule);
+      services.jobs().scheduleBookkeeping(checkpointTask);
+      finishCheckpointAtEnd();
+    }
+  }
+
+  /** After the last tick, another fragment may take the states at any time. */
+  private void finishCheckpointAtEnd() {
+    if (nextTick >= endTick) {
+      finishCheckpoint();
+    }
+  }
+
+  private void finishCheckpoint() {
+    if (checkpointTask != null) {
+      checkpointTask.finish();
+      checkpointTask = null;
     }
   }
 
@@ -322,7 +339,7 @@ public final class Fragment extends Job {
     services
         .environment()
         .tracer()
-        .recordRange(kind, replicas[0].getStreamId(), fromTick, toTick, Tracer.NO_PEER);
+        .recordRange(kind, firstStreamId, fromTick, toTick, Tracer.NO_PEER);
   }
 
   /** Each step must run the revision that belongs to the epoch of its inputs. */
@@ -388,10 +405,7 @@ public final class Fragment extends Job {
   }
 
   private int getPipeline() {
-    return services
-        .hub()
-        .getRoute(replicas[0].getStreamId())
-        .getPipeline(services.environment().nodeName());
+    return services.hub().getRoute(firstStreamId).getPipeline(services.environment().nodeName());
   }
 
   private FragmentInputs subscribe(@Nullable SubscriptionSet previous) {

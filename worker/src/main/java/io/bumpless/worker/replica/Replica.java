@@ -265,6 +265,17 @@ public final class Replica {
     return state != null && tick >= startTick && tick < getNextTick();
   }
 
+  /**
+   * Returns true if the state is that after {@code tick}, and neither migrated nor in use for the
+   * next one.
+   */
+  public boolean hasStateAfter(long tick) {
+    return state != null
+        && !isStepping()
+        && tick == getNextTick() - 1
+        && migrationTick != getNextTick();
+  }
+
   /** Returns true if the state from before the activation of {@code epoch} is gone. */
   public boolean hasPassedActivation(long epoch) {
     ReplicaRevision current = revisions.getCurrent();
@@ -329,13 +340,6 @@ public final class Replica {
     }
     replicaState = next;
     addToWatchList();
-  }
-
-  /**
-   * Returns true if the state is that after {@code tick}, and not yet migrated for the next one.
-   */
-  boolean hasStateAfter(long tick) {
-    return tick == getNextTick() - 1 && migrationTick != getNextTick();
   }
 
   /**
