@@ -123,3 +123,24 @@ while a gateway was paused.
 The cost of six copies is not established. `dense-large` ran three times with each protocol, before the change to the timeout, on a machine that other work overloaded. Both missed cycles in two runs. The gateways used
 19, 32 and 41 CPU seconds with Paxos, and 26, 31 and 39 without a leader; the only quiet run was the first of these. If a quiet machine confirms a loss, first-round votes could carry a keyed hash instead of the payloads.
 `stalls-large` has not run with real processes.
+
+## Where sealing's CPU time goes
+
+The profile is of the simulator, which runs the gateways' own code without TLS or system calls, on the network of `dense-large` with three gateways. A profile of real processes failed, because a third of the machine's time was stolen.
+
+| part | share of the gateways' 12,186 samples |
+| --- | --- |
+| Polling the groups | 37%: starting ticks 16, publishing 9, sending and appending 7 |
+| Encoding batches, and taking the peers' messages | 6%; 8% |
+| Taking inputs | 4%, nearly all the lookup of the substation |
+| Delivery, and the frames from workers | 12%; 16% |
+
+No method has over 4.2% itself, and the largest are the first reads of a group's small objects. Taking an input already allocates nothing, and all groups share each fsync and batch. So the cost is per group and poll, which only one
+instance for all groups of the same hosts would remove. That is not built, because a group that waits for an input must not hold back the others.
+
+| attempt | result |
+| --- | --- |
+| Skip the starting of ticks in polls that only an estimate has caused | No gain: 2,808 samples in sealing against 2,625, on `larkmoor` for 60 s, in one run each on a busy machine. Dropped |
+| A hash instead of the payloads in the first round | Not built. A member that lacks an input gets it from its peers' estimates. With a hash that costs a round trip, in just the ticks that are nearly late |
+
+The same run had 2,406 samples in sealing before the fast quorum and the second instance for delayed inputs.
