@@ -35,5 +35,6 @@ The same load on six quiet cores, in three alternating runs of 30 s from a cold 
 | After: the first 4 s, until the limit has settled | 12,580; 5,100; 16,320 | At most 8 |
 | After: the other 26 s | 1,740; 0; 320 | Mostly 20 to 30 |
 
-The later misses came in single seconds, as the limit passed what the cores can serve. So the small substations are protected, but not perfectly. Admission cannot prevent the overload, because a network file declares no sizes;
+The later misses came in single seconds, as the limit passed what the cores can serve. Saturated cores give no warning, so after such a miss the limit is now not raised for a minute.
+That was added after these runs, and only `LoadShedderTest` shows it. The small substations are protected, but not perfectly. Admission cannot prevent the overload, because a network file declares no sizes;
 `plan` only warns of a group that inputs of 1 KiB would overload.

@@ -21,6 +21,9 @@ final class InputRateLimit {
   /** A new limit needs this many checks to reach the peers and show its latency. */
   private static final int ADJUSTMENT_CHECK_COUNT = Delivery.CHECKS_PER_SECOND;
 
+  /** If a raised limit has caused a miss, it is not raised for this many adjustments. */
+  private static final int HOLD_ADJUSTMENT_COUNT = 60;
+
   private static final double ADJUSTMENT_FACTOR = 1.25;
 
   private long limitBytesPerSecond = UNLIMITED;
@@ -30,6 +33,7 @@ final class InputRateLimit {
   private int onTimeCheckCount;
   private int lateCheckCount;
   private int checksSinceAdjustment;
+  private int remainingHoldCount;
 
   /** The lowest offered rate during the last {@link #onTimeCheckCount} checks. */
   private long onTimeBytesPerSecond;
@@ -87,6 +91,7 @@ final class InputRateLimit {
       limitBytesPerSecond = provenBytesPerSecond;
       lateCheckCount = 0;
       baseLatency = 1;
+      remainingHoldCount = 0;
     }
   }
 
@@ -94,7 +99,10 @@ final class InputRateLimit {
   private void adjustLimit(long offeredBytesPerSecond) {
     baseLatency = maxLatency > 0 ? Math.min(baseLatency, maxLatency) : baseLatency;
     double third = (1 - baseLatency) / 3;
-    if (maxLatency < baseLatency + third) {
+    // Saturated cores give no warning, so the next raise would cause the same misses.
+    boolean hasOvershot = maxLatency > 1 && limitBytesPerSecond > provenBytesPerSecond;
+    remainingHoldCount = hasOvershot ? HOLD_ADJUSTMENT_COUNT : Math.max(0, remainingHoldCount - 1);
+    if (maxLatency < baseLatency + third && remainingHoldCount == 0) {
       limitBytesPerSecond = (long) (limitBytesPerSecond * ADJUSTMENT_FACTOR);
     } else if (maxLatency > baseLatency + 2 * third) {
       limitBytesPerSecond =

@@ -29,6 +29,16 @@ class LoadShedderTest {
   }
 
   @Test
+  void exceedsACapacityThatGivesNoWarningOnlyOnceAMinute() {
+    substationCountsByGroup.put(1, 60);
+
+    runForSeconds(120, tickBytes -> tickBytes > 30 * INPUT_BYTES ? 2 * DEADLINE_US : 20_000);
+
+    assertThat(lateCheckCount).isEqualTo(2 + 2 * Delivery.CHECKS_PER_SECOND);
+    assertThat(60 - shedder.getRefusedSubstations(1).size()).isBetween(24, 30);
+  }
+
+  @Test
   void acceptsEverythingAgainOnceTheOfferedLoadFits() {
     substationCountsByGroup.put(1, 60);
     runForSeconds(10, LoadShedderTest::getHealthyLatencyUs);
