@@ -48,9 +48,30 @@ The power flow may have lost inlining that it needs, but it is still as fast as 
 
 With C1 alone, one run on ten cores gave 10,485 cycles/s per core, against 10,062 for the old split with trained profiles. A local cluster with more nodes of a role than cores keeps C1.
 
+## Higher thresholds, and ZGC
+
+Single runs on a busy host with 2 to 7% steal, before the workers' flat arrays. None justified a change.
+
+| 400 substations, six cores | cycles/s per core | first swap, s | first network applied after, s | workers' loops in the last 9 s, s |
+| --- | --- | --- | --- | --- |
+| As shipped | 3,947 | 1.9 | 45 | 6.8 |
+| C2's thresholds times ten | 3,797 | 2.4 | 34 | 7.2 |
+| C1 alone | 4,031 | 1.2 | 26 | 8.9 |
+
+The guess was that higher thresholds would save the compiler's time. They saved a fifth of it under load, and the code that stayed in the profiling tier cost as much. In a run of a minute,
+C2 only pays for itself at this size; after that, it saves a quarter of the loops' time.
+
+| 2,000 substations, twelve cores | cycles/s per core | missed | p99.9 outside the change, ms | pauses, ms: median; longest |
+| --- | --- | --- | --- | --- |
+| Parallel collector | 10,674 | 0 | 36 | 7.9; 110 |
+| ZGC, with a cache that it has trained | 9,131 | 20,180 | 28 | 0.1; 25 |
+
+With ZGC, two workers left ready fragments waiting for about a second during the swap. The cause was not isolated, and the code of that run reconciled whole regions.
+On 499 machines the parallel collector's pauses were not simultaneous, so the replicas masked them.
+
 ## Open
 
-- Compilation has not ended after a minute: six workers still spend 3 to 10 s on it in every 9 s that hold a change. Higher thresholds for C2 and a shorter list of trained methods were not tried.
-- With each node pinned to one core, one gateway in seven runs twice kept its real-time loop busy for most of a second. No cycle was missed. [real-time-scheduling.md](real-time-scheduling.md) has the same
-  symptom in the rig. The guess was that the loop calls a method whose code a preempted compiler thread is replacing. A program that has 1,500 methods replaced under a real-time caller did not show it.
-- ZGC was not tried with this cache.
+- Compilation has not ended after a minute. A shorter list of trained methods was not tried, nor C2 for the cycle path alone.
+- With each node pinned to one core, a real-time loop sometimes spun for a second, so [such a node now uses nice values](real-time-scheduling.md#one-core). The guess was that the loop calls a method whose code
+  a preempted compiler thread is replacing. A program that has 1,500 methods replaced under a real-time caller did not show it.
+- Both tables above should be repeated on a quiet machine.
