@@ -24,6 +24,9 @@ record Disturbance(
   static final Disturbance NONE = new Disturbance(0, 0);
   static final Disturbance SLOW_WORKERS = new Disturbance(0, 0, Set.of(), true);
 
+  /** A component may have one replica, on a worker that is stopped for most of the time. */
+  private static final double MAX_MISSED_PERCENT = 5;
+
   Disturbance(double stallScale, double packetLossProbability, Set<NodeRole> stalledRoles) {
     this(stallScale, packetLossProbability, stalledRoles, false);
   }
@@ -35,6 +38,11 @@ record Disturbance(
   /** Returns true if it can delay a cycle beyond its deadline. */
   boolean mayCostCycles() {
     return stallScale > 0 || packetLossProbability > 0;
+  }
+
+  /** Returns the share of cycles that it may cost while no fault costs any. */
+  double getMaxMissedPercent() {
+    return mayCostCycles() ? MAX_MISSED_PERCENT : 0;
   }
 
   /** Returns the action that ends the disturbance. */

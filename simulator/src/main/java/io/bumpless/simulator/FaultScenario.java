@@ -187,11 +187,10 @@ final class FaultScenario {
   }
 
   /**
-   * Cycles may be missed only until the end of the recovery time: from {@code firstFaultyTick} on,
-   * or from the start under a disturbance.
+   * Cycles may be missed only until the end of the recovery time: any from {@code firstFaultyTick}
+   * on, and before that as many as the disturbance excuses.
    */
   private void checkRecovery(long firstFaultyTick) {
-    long firstExemptTick = disturbance.mayCostCycles() ? 0 : firstFaultyTick;
     testbed.waitUntil(() -> faults.isHealedFor(Duration.ZERO), () -> "a fault has not ended");
     testbed.simulation.runFor(RECOVERY_TIME);
     long recoveredTick = testbed.getCurrentTick();
@@ -203,8 +202,12 @@ final class FaultScenario {
         () -> savedStates.listMissingCopies().isEmpty(),
         () -> savedStates.listMissingCopies().toString());
     testbed.checkHistory();
-    testbed.checkDeadlines(
-        result -> result.tick() < firstExemptTick || result.tick() >= recoveredTick);
+    testbed.checkDeadlines(result -> result.tick() >= recoveredTick);
+    if (firstFaultyTick > 0) {
+      testbed.checkMissedShare(
+          result -> result.tick() < Math.min(firstFaultyTick, recoveredTick),
+          disturbance.getMaxMissedPercent());
+    }
   }
 
   private void applyValidChange() {

@@ -126,6 +126,11 @@ final class Testbed {
 
   /** Checks that {@code isCovered} accepts some cycles, and that none of them was missed. */
   void checkDeadlines(Predicate<CycleResult> isCovered) {
+    checkMissedShare(isCovered, 0);
+  }
+
+  /** Like {@link #checkDeadlines}, but {@code maxMissedPercent} of the cycles may be missed. */
+  void checkMissedShare(Predicate<CycleResult> isCovered, double maxMissedPercent) {
     List<CycleResult> covered = feed.getResults().values().stream().filter(isCovered).toList();
     List<CycleResult> missed =
         covered.stream()
@@ -134,9 +139,10 @@ final class Testbed {
     if (covered.isEmpty()) {
       throw new AssertionError("no progress: no cycle that must be on time has a result");
     }
-    if (!missed.isEmpty()) {
+    if (missed.size() > covered.size() * maxMissedPercent / 100) {
       throw new AssertionError(
-          "P2: " + missed.size() + " cycles were missed, first " + missed.getFirst());
+          "P2: %d of %d cycles were missed, first %s"
+              .formatted(missed.size(), covered.size(), missed.getFirst()));
     }
   }
 }
