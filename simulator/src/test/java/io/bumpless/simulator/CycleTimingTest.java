@@ -184,10 +184,11 @@ class CycleTimingTest {
     startChain(3);
     getNode("worker-0").setStepTimeFactor(4);
 
-    fixture.runSeconds(9);
+    // By then, the window of ten seconds has only slow steps.
+    fixture.runSeconds(13);
 
     assertThat(listSlowNodes()).containsExactly("worker-0");
-    assertThat(fetchLatency().nodes().getFirst().taskUs()).isGreaterThan(2 * STEP_US);
+    assertThat(fetchLatency().nodes().getFirst().taskUs()).isGreaterThan(5 * STEP_US / 2);
     assertThat(fetchLatency().nodes().get(1).sumLatenessUs()).isLessThan(500);
   }
 
