@@ -19,6 +19,9 @@ woke up after 0.6, 0.9 and 2.2 ms at 25, 35 and 55% steal time, while frames to 
 **Compare with the median busy worker, and with the spare.** The spare alone is not enough: if load itself delayed wake-ups, every busy worker would look worse than every idle one, for ever.
 Where only some replicas slow their worker, the time for which they must stay doubles with each move.
 
+**Bound the noise twice.** With two standard errors and a fixed margin, a group left one of nine gateways that were all stopped for half of the time. The margin now grows with the median, and no node's error counts as less than the median error, since five or ten seconds can agree by chance.
+In 24 runs of 100 s with 21 equal nodes, stopped for 12 to 50% of the time, nothing then moved. It cost no gain: the connected network at scale 2 had a p99.9 of 84.0 instead of 85.6 ms, with 33 relocations instead of 39. The tables below were measured before it.
+
 **Keep a quorum for the pending checkpoint.** A new host lacks the snapshots since the last cut. In one connected graph with a large state, a cut takes a minute, and at 0.7 relocations a second some host list
 would nearly always have lost two of its three replicas by then. So a worker is left only if its peers have its snapshots. This was found by calculation.
 
@@ -85,6 +88,24 @@ width that equal groups share evenly; with 98 lists instead of 100, no confined 
 
 **Relocations made a pinned move expensive.** The workers that a change names no longer form one host list, but belong to three. With random permutations of the workers, the move of a 5 ms step was refused as it stood
 in 2 of 3 cases with 423 busy workers and 3 of 9 with 300. The fallback rescheduled the whole network: it moved 155 to 701 components and took all spares. Spares now replace the named workers first. That moves 23 to 75 components and keeps the margin.
+
+### Full size, simulated
+
+400 substations on 480 workers, of which 300 are busy, and 12 gateways. One run each, with seed 1, at scale 1.5, with `--step-time-factor 0.5 --warm-up-seconds 20 --seconds 25`. Both rows of a network have the narrow placement.
+
+| network | relocation of workers and gateways | missed of 200,000 | p50, p99, p99.9, ms | relocations |
+| --- | --- | --- | --- | --- |
+| Larkmoor | Off | 572 | 44.1, 85.1, 130.6 | |
+| | On | 0 | 35.1, 60.6, 75.2 | 148 |
+| Connected | Off | 7,090 | 66.8, 119.3, 173.6 | |
+| | On | 155 | 50.2, 87.0, 98.3 | 151 |
+
+The simulated stalls are milder than real ones: at scale 1 and the default costs, the simulator missed no cycle of Larkmoor, where 499 machines missed 0.7% with the same code.
+
+## Without idle workers
+
+Many light regions are spread over all workers, so none is idle. A slow worker's replicas then join a busy worker. Rebalancing would undo that at once unless the worker has the slow flag, so only such workers are left this way.
+Twelve regions with 1.9 ms of steps each ran on 18 workers at scale 2, with four seeds of 100 s. Neither version missed a cycle. The p99 fell from 26.2 to 23.9 ms, and the p99.9 from 40.3 to 35.6, with ten relocations a run.
 
 ## Gateways
 

@@ -32,6 +32,7 @@ class RelocationTest {
   private final RandomGenerator random = simulation.splitRandom();
   private final Testbed testbed =
       new Testbed(simulation, SimulatedCluster.createTopology(9, 9, 3, 2_000));
+  private boolean isStalling = true;
 
   @Test
   void replicasMoveToTheFasterSpareOfTheZoneWithinTwelveSeconds() {
@@ -63,6 +64,24 @@ class RelocationTest {
 
     assertThat(getRelay().nodes()).hasSize(3).doesNotContainAnyElementsOf(slowHosts);
     assertThat(listRelocations()).extracting(Relocation::unixUs).hasSize(2).doesNotHaveDuplicates();
+    checkCycles();
+  }
+
+  @Test
+  void withoutASpareLightReplicasJoinABusyWorkerUntilTheirsRecovers() {
+    applyRelay(
+        Probes.createProbe("a-relay", 1, "a"),
+        Probes.createProbe("b-relay", 1, "b"),
+        Probes.createProbe("c-relay", 1, "c"));
+
+    startStalls("worker-0");
+    runSeconds(60);
+    assertThat(listUsedNodes(NodeRole.WORKER)).hasSize(8).doesNotContain("worker-0");
+    isStalling = false;
+    runSeconds(30);
+
+    assertThat(listUsedNodes(NodeRole.WORKER)).hasSize(9);
+    assertThat(listRelocations()).hasSize(1);
     checkCycles();
   }
 
@@ -229,7 +248,8 @@ class RelocationTest {
     testbed.getNames(NodeRole.GATEWAY).forEach(this::startStalls);
     runSeconds(60);
 
-    assertThat(listUsedGateways()).containsExactly("gateway-0", "gateway-1", "gateway-2");
+    assertThat(listUsedNodes(NodeRole.GATEWAY))
+        .containsExactly("gateway-0", "gateway-1", "gateway-2");
   }
 
   @Test
@@ -240,13 +260,14 @@ class RelocationTest {
     startStalls("gateway-3");
     runSeconds(100);
 
-    assertThat(listUsedGateways()).containsExactly("gateway-1", "gateway-2", "gateway-6");
+    assertThat(listUsedNodes(NodeRole.GATEWAY))
+        .containsExactly("gateway-1", "gateway-2", "gateway-6");
     checkCycles();
   }
 
-  private List<String> listUsedGateways() {
+  private List<String> listUsedNodes(NodeRole role) {
     return testbed.fetchStatus().nodes().stream()
-        .filter(node -> node.role() == NodeRole.GATEWAY && node.replicaCount() > 0)
+        .filter(node -> node.role() == role && node.replicaCount() > 0)
         .map(ClusterStatus.Node::name)
         .toList();
   }
@@ -265,8 +286,10 @@ class RelocationTest {
     simulation.schedule(
         STALL_NS + random.nextLong(2 * STALL_NS),
         () -> {
-          simulation.getNode(worker.get()).stallProcess(STALL_NS);
-          scheduleStall(worker);
+          if (isStalling) {
+            simulation.getNode(worker.get()).stallProcess(STALL_NS);
+            scheduleStall(worker);
+          }
         });
   }
 

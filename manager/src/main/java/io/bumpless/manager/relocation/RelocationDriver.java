@@ -63,8 +63,12 @@ public final class RelocationDriver {
     ClusterState state = context.getState();
     DesiredState desired = state.getDesired();
     Map<String, NodeDelay> delays = context.traces().getDelays();
+    long deadlineUs = desired.getTiming().deadlineUs();
+    // Finding the busy workers visits every component, which a quiet cluster is spared.
+    boolean isQuiet =
+        delays.values().stream().noneMatch(delay -> SlowNodeDetector.mayBeSlow(delay, deadlineUs));
     List<SlowNode> slowWorkers =
-        detector.findSlowNodes(selectBusyWorkers(delays), desired.getTiming().deadlineUs());
+        detector.findSlowNodes(isQuiet ? Map.of() : selectBusyWorkers(delays), deadlineUs);
     boolean isDeferred = checkDeferral();
     if (slowWorkers.isEmpty()
         || isPlanning
@@ -90,14 +94,16 @@ public final class RelocationDriver {
         .scheduler()
         .submit(
             Scheduler.Lane.BULK,
-            () -> planner.planBatch(slowWorkers),
+            () -> planner.planBatch(slowWorkers, context.traces().getSlowNodes()),
             batch -> proposeBatch(batch, desired.version(), changeSequence));
   }
 
   private Map<String, NodeDelay> selectBusyWorkers(Map<String, NodeDelay> delays) {
     Map<String, NodeDelay> busyDelays = new HashMap<>();
     context.getState().getDesired().deployment().components().values().stream()
-        .flatMap(component -> component.hosting().targets().stream())
+        .map(component -> component.hosting().targets())
+        .distinct()
+        .flatMap(List::stream)
         .forEach(worker -> busyDelays.computeIfAbsent(worker, delays::get));
     return busyDelays;
   }

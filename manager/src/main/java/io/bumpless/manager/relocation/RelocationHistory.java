@@ -12,7 +12,7 @@ final class RelocationHistory {
   private static final long BASE_HOLD_US = Duration.ofSeconds(10).toNanos() / 1000;
 
   /** Replicas that move again within this many holds may be what makes their workers slow. */
-  private static final int REPEAT_HOLD_COUNT = 3;
+  private static final int REPEAT_HOLD_COUNT = 6;
 
   private static final int MAX_REPEAT_COUNT = 9;
 
@@ -21,7 +21,10 @@ final class RelocationHistory {
 
   private final long unixUs;
   private final long lastSequence;
-  private final Map<String, Relocation> lastArrivals = new HashMap<>();
+
+  /** To or from each worker. Rebalancing may have returned the replicas that left one. */
+  private final Map<String, Relocation> lastRelocations = new HashMap<>();
+
   private final Map<String, Relocation> lastDepartures = new HashMap<>();
 
   /** Takes the {@code relocations} in their order, and judges them at {@code unixUs}. */
@@ -29,15 +32,16 @@ final class RelocationHistory {
     this.unixUs = unixUs;
     lastSequence = relocations.isEmpty() ? 0 : relocations.getLast().sequence();
     for (Relocation relocation : relocations) {
-      lastArrivals.put(relocation.spare(), relocation);
+      lastRelocations.put(relocation.spare(), relocation);
+      lastRelocations.put(relocation.worker(), relocation);
       lastDepartures.put(relocation.worker(), relocation);
     }
   }
 
-  /** Returns true if the replicas of {@code worker} have arrived too recently to move again. */
+  /** Returns true if the replicas of {@code worker} have moved too recently to move again. */
   boolean isHeld(String worker) {
-    Relocation arrival = lastArrivals.get(worker);
-    return arrival != null && getAgeUs(arrival) < getHoldUs(arrival);
+    Relocation previous = lastRelocations.get(worker);
+    return previous != null && getAgeUs(previous) < getHoldUs(previous);
   }
 
   boolean isQuarantined(String spare) {
@@ -62,14 +66,14 @@ final class RelocationHistory {
   }
 
   private int countRepeats(String worker) {
-    Relocation arrival = lastArrivals.get(worker);
-    return arrival != null && getAgeUs(arrival) < REPEAT_HOLD_COUNT * getHoldUs(arrival)
-        ? Math.min(MAX_REPEAT_COUNT, arrival.repeatCount() + 1)
+    Relocation previous = lastRelocations.get(worker);
+    return previous != null && getAgeUs(previous) < REPEAT_HOLD_COUNT * getHoldUs(previous)
+        ? Math.min(MAX_REPEAT_COUNT, previous.repeatCount() + 1)
         : 0;
   }
 
-  private static long getHoldUs(Relocation arrival) {
-    return BASE_HOLD_US << arrival.repeatCount();
+  private static long getHoldUs(Relocation previous) {
+    return BASE_HOLD_US << previous.repeatCount();
   }
 
   /** A clock that was set back must not hold replicas until it has caught up. */

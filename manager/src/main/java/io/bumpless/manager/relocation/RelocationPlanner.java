@@ -68,13 +68,13 @@ final class RelocationPlanner {
     this.reservedStreamIds = reservedStreamIds;
   }
 
-  /** {@code slowWorkers} has the slowest first. */
-  Batch planBatch(List<SlowNode> slowWorkers) {
+  /** {@code slowWorkers} has the slowest first. Status calls {@code flaggedNodes} slow. */
+  Batch planBatch(List<SlowNode> slowWorkers, Set<String> flaggedNodes) {
     Deployment deployment = desired.deployment();
     Deployment overlap = desired.createOverlap();
-    List<String> spares = listSpares(overlap);
-    if (spares.isEmpty()
-        || slowWorkers.stream().noneMatch(worker -> worker.gainsFrom(getDelay(spares.getFirst())))
+    Set<String> candidates = findCandidates();
+    Receivers receivers = new Receivers(candidates, overlap, delays, flaggedNodes);
+    if (slowWorkers.stream().flatMap(receivers::listFasterThan).findAny().isEmpty()
         || deployment.components().values().stream()
             .anyMatch(component -> component.trust().dispute() != null)) {
       return Batch.EMPTY;
@@ -84,35 +84,26 @@ final class RelocationPlanner {
         .forEach(component -> componentsByName.put(component.spec().name(), component));
     WorkerReplacements replacements =
         new WorkerReplacements(
-            new Placement(topology, Set.copyOf(spares)),
+            new Placement(topology, candidates),
             Modes.createMode(deployment, observation),
             desired.transitions().isEmpty() ? null : Modes.createMode(overlap, observation));
     Map<String, SlowNode> pairedWorkers = new HashMap<>();
     int maxCount = countFreeSlots(deployment);
     for (SlowNode worker : sortByRisk(slowWorkers, replacements)) {
-      if (pairedWorkers.size() < maxCount && pairWorker(worker, spares, replacements)) {
+      if (pairedWorkers.size() < maxCount && pairWorker(worker, receivers, replacements)) {
         pairedWorkers.put(worker.name(), worker);
       }
     }
     return createBatch(replacements.listAdmitted(), pairedWorkers);
   }
 
-  /** Returns the idle workers that have been measured, the fastest first. */
-  private List<String> listSpares(Deployment overlap) {
-    Set<String> spares = new HashSet<>(observation.workers().keySet());
-    spares.retainAll(delays.keySet());
-    spares.removeIf(history::isQuarantined);
-    desired.drainedNodes().forEach(spares::remove);
-    for (DeployedComponent component : overlap.components().values()) {
-      component.hosting().hosts().forEach(spares::remove);
-      component.spec().nodes().forEach(spares::remove);
-    }
-    List<String> sorted = new ArrayList<>(spares);
-    sorted.sort(
-        Comparator.<String>comparingLong(
-                spare -> getDelay(spare).meanUs() + getDelay(spare).errorUs())
-            .thenComparing(Comparator.naturalOrder()));
-    return sorted;
+  /** A worker that has not been measured is not trusted. */
+  private Set<String> findCandidates() {
+    Set<String> workers = new HashSet<>(observation.workers().keySet());
+    workers.retainAll(delays.keySet());
+    workers.removeIf(history::isQuarantined);
+    desired.drainedNodes().forEach(workers::remove);
+    return workers;
   }
 
   /** A cycle is late when two replicas stall together, so a worker with a slow peer comes first. */
@@ -145,21 +136,23 @@ final class RelocationPlanner {
     return Math.ceilDiv(busyWorkers.size() * MAX_MOVING_PERCENT, 100) - formerHosts.size();
   }
 
-  /** Adds a replacement by the first suitable one of {@code spares}, and removes that. */
+  /** Adds a replacement by the first suitable one of {@code receivers}. */
   private boolean pairWorker(
-      SlowNode worker, List<String> spares, WorkerReplacements replacements) {
+      SlowNode worker, Receivers receivers, WorkerReplacements replacements) {
     List<Mode.Task> tasks = replacements.listMovableTasks(worker.name());
     long stateBytes = tasks.stream().mapToLong(Mode.Task::stateBytes).sum();
     if (tasks.isEmpty()
+        || receivers.isRemoved(worker.name())
         || history.isHeld(worker.name())
         || !worker.justifiesCopying(stateBytes)
         || !tasks.stream().allMatch(task -> canLeave(getComponent(task), worker.name()))) {
       return false;
     }
-    for (String spare : spares) {
-      if (worker.gainsFrom(getDelay(spare))
-          && replacements.addReplacement(new Replacement(worker.name(), spare, tasks))) {
-        return spares.remove(spare);
+    for (String spare : receivers.listFasterThan(worker).toList()) {
+      if (replacements.addReplacement(new Replacement(worker.name(), spare, tasks))) {
+        receivers.removeWorker(spare);
+        receivers.removeWorker(worker.name());
+        return true;
       }
     }
     return false;

@@ -10,4 +10,9 @@ package io.bumpless.manager.tracing;
  * @param taskUs the part of {@code workUs} that the node would save at its peers' speed
  * @param workUs the time of its tasks in one tick
  */
-public record NodeDelay(long meanUs, long errorUs, long taskUs, long workUs) {}
+public record NodeDelay(long meanUs, long errorUs, long taskUs, long workUs) {
+  /** Returns the mean and one standard error, by which a node is judged before it is trusted. */
+  public long computeUpperBoundUs() {
+    return meanUs + errorUs;
+  }
+}

@@ -2,6 +2,7 @@ package io.bumpless.model.placement;
 
 import static java.util.Objects.requireNonNull;
 
+import io.bumpless.model.analysis.CostModel;
 import io.bumpless.model.analysis.Mode;
 import io.bumpless.model.placement.WorkerPool.Demand;
 import java.util.ArrayList;
@@ -15,11 +16,13 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Collects replacements of busy workers by idle ones. A spare takes over the worker's replica
- * indexes and planned finishes, so the fragments, pipelines and response time bounds stay as they
- * are.
+ * Collects replacements of workers by spares. A spare takes over the worker's replica indexes and
+ * planned finishes, so the fragments and pipelines stay as they are. If it was idle, so do the
+ * response time bounds.
  */
 public final class WorkerReplacements {
+  /** A spare that is not idle must leave most of its time to later changes. */
+  private static final int MAX_SHARED_LOAD_PERCENT = 40;
 
   /** {@code spare} takes the replicas of {@code tasks} from {@code worker}. */
   public record Replacement(String worker, String spare, List<Mode.Task> tasks) {
@@ -37,6 +40,7 @@ public final class WorkerReplacements {
 
   private final MoveAdmission admission;
   private final WorkerPool pool;
+  private final long maxSharedLoadUs;
   private final Map<String, List<Mode.Task>> tasksByWorker = new HashMap<>();
   private final Map<String, Pipelines> pipelinesByTask = new HashMap<>();
   private final Set<String> movedNames = new HashSet<>();
@@ -46,6 +50,9 @@ public final class WorkerReplacements {
   public WorkerReplacements(Placement placement, Mode mode, @Nullable Mode pendingMode) {
     admission = new MoveAdmission(placement.topology(), mode, pendingMode);
     pool = new WorkerPool(placement, mode);
+    long budgetUs = ScheduleSearch.getBudgetUs(new CostModel(placement.topology()), mode.timing());
+    maxSharedLoadUs =
+        Math.min(budgetUs, CostModel.getPeriodUs(mode.timing())) * MAX_SHARED_LOAD_PERCENT / 100;
     for (List<Mode.Task> region : mode.splitIntoRegions()) {
       Pipelines pipelines = new Pipelines(pool, region);
       for (Mode.Task task : region) {
@@ -71,14 +78,15 @@ public final class WorkerReplacements {
   }
 
   /**
-   * Adds {@code replacement}. Returns false instead if the spare lacks memory or is in an
-   * unsuitable zone, or if another replica of one of the tasks already moves.
+   * Adds {@code replacement}. Returns false instead if the spare lacks room, is in an unsuitable
+   * zone or pipeline, or if another replica of one of the tasks already moves.
    */
   public boolean addReplacement(Replacement replacement) {
     List<Mode.Task> tasks = replacement.tasks();
-    if (!pool.hasMemoryFor(replacement.spare(), Demand.sumTasks(tasks))
+    if (!hasRoom(replacement.spare(), Demand.sumTasks(tasks))
         || tasks.stream()
-            .anyMatch(task -> movedNames.contains(task.name()) || !keepsZones(replacement, task))) {
+            .anyMatch(
+                task -> movedNames.contains(task.name()) || !keepsPipelines(replacement, task))) {
       return false;
     }
     for (Mode.Task task : tasks) {
@@ -117,9 +125,17 @@ public final class WorkerReplacements {
     return mode;
   }
 
-  private boolean keepsZones(Replacement replacement, Mode.Task task) {
-    return getPipelines(task)
-        .keepsZones(task.hosts(), task.hosts().indexOf(replacement.worker()), replacement.spare());
+  private boolean hasRoom(String spare, Demand demand) {
+    long loadUs = pool.getLoadUs(spare);
+    return pool.hasMemoryFor(spare, demand)
+        && (loadUs == 0 || loadUs + demand.loadUs() <= maxSharedLoadUs);
+  }
+
+  private boolean keepsPipelines(Replacement replacement, Mode.Task task) {
+    int index = task.hosts().indexOf(replacement.worker());
+    return !task.hosts().contains(replacement.spare())
+        && !getPipelines(task).isInOtherPipeline(replacement.spare(), index)
+        && getPipelines(task).keepsZones(task.hosts(), index, replacement.spare());
   }
 
   private Pipelines getPipelines(Mode.Task task) {

@@ -91,6 +91,20 @@ class SlowWorkersTest {
   }
 
   @Test
+  void busyWorkerTakesOnlyALightLoadOfItsOwnPipeline() {
+    Mode.Task first = createTask(createComponent("first", 100, 2, "sub"), "w0", "w1");
+    Mode.Task heavy = createTask(createComponent("heavy", 25_000, 1, "other"), "w9");
+    Mode.Task second = createTask(createComponent("second", 100, 2, "first"), "w3", "w6");
+    WorkerReplacements replacements =
+        new WorkerReplacements(
+            createPlacement(createTopology(12, 0)), createMode(first, heavy, second), null);
+
+    assertThat(replacements.addReplacement(new Replacement("w0", "w9", List.of(first)))).isFalse();
+    assertThat(replacements.addReplacement(new Replacement("w0", "w6", List.of(first)))).isFalse();
+    assertThat(replacements.addReplacement(new Replacement("w0", "w3", List.of(first)))).isTrue();
+  }
+
+  @Test
   void refusedReplacementDoesNotHoldBackAnother() {
     Mode.Task heavy = createTask(createComponent("heavy", 47_000, 1, "other"), "w0");
     Mode.Task light = createTask(createComponent("light", 100, 1, "sub"), "w1");
