@@ -8,4 +8,7 @@ activated 9 ticks later than first proposed. This happened in 2 of seeds 1 to 10
 
 **Fix.** A member opens no attempt until its process has learned a decision of the group, which shows that a majority is sealing.
 
+That covered only the deciding group. With a lead of four ticks instead of five, 9 of the 100 seeds failed again, because another group of the scope sealed its first
+tick after 226 ms. The first epoch, which no cycle waits for, now starts with twice the lead.
+
 **Tests.** `GroupSealerTest.firstAttemptOfAStartingClusterSucceeds` runs 100 seeds, and `firstAttemptSucceedsBetweenGatewaysThatShareNoGroup` again allows no no-go at all.

@@ -33,9 +33,9 @@ final class ActivationLead {
    * Returns the ticks from the one that seals an attempt to its activation tick.
    *
    * @param linkDelayUs the longest one-way delay between gateways
-   * @param noGoCount the attempts that have failed before it
+   * @param doublingCount usually the attempts that have failed before it
    */
-  static long countTicks(Timing timing, long linkDelayUs, int scopeGroupCount, int noGoCount) {
+  static long countTicks(Timing timing, long linkDelayUs, int scopeGroupCount, int doublingCount) {
     long stepUs = HOPS_PER_STEP * linkDelayUs + STEP_OVERHEAD_US;
     long stepTicks = timing.countTicks(stepUs);
 
@@ -46,7 +46,7 @@ final class ActivationLead {
             DECISION_STEP_COUNT * stepTicks,
             timing.countTicks(DECISION_STEP_COUNT * stepUs + timing.inputWaitUs() + allowanceUs));
     long firstLeadTicks = decisionTicks + Math.max(stepTicks, ActivationRules.DECISION_LEAD_TICKS);
-    return Math.min(countMaxTicks(timing), firstLeadTicks << Math.min(noGoCount, Integer.SIZE));
+    return Math.min(countMaxTicks(timing), firstLeadTicks << Math.min(doublingCount, Integer.SIZE));
   }
 
   static long countMaxTicks(Timing timing) {

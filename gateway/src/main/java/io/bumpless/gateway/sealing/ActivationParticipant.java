@@ -119,12 +119,14 @@ final class ActivationParticipant {
       if (!log.hasAppended()) {
         return null;
       }
+      // The other groups of a first epoch may still be starting, which takes up to two heartbeats.
+      int doublingCount = state.noGoCount() + (request.epoch() == 1 ? 1 : 0);
       long leadTicks =
           ActivationLead.countTicks(
               timing,
               members.getMaxDelayNs() / 1000,
               request.scopeGroupIds().length,
-              state.noGoCount());
+              doublingCount);
 
       long lagTicks = Math.max(0, presentTick.getAsLong() - tick);
       // A group that is far behind catches up first. An incomplete tick lags by its input wait.

@@ -44,7 +44,7 @@ class GroupSealerTest {
 
     assertThat(cluster.getCount(Event.NO_GO)).isZero();
     assertThat(cluster.manager.getAppliedEpoch().activationTick())
-        .isBetween(commitTick + 5, commitTick + 6);
+        .isBetween(commitTick + 4, commitTick + 5);
   }
 
   @Test
