@@ -1,13 +1,13 @@
 package io.bumpless.simulator;
 
 import static io.bumpless.model.plan.Fragments.HOP_US;
-import static io.bumpless.simulator.NetworkGenerator.TIMING;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bumpless.client.substation.CycleResult;
 import io.bumpless.model.Network;
 import io.bumpless.model.NodeRole;
+import io.bumpless.model.Timing;
 import io.bumpless.model.Topology;
 import io.bumpless.model.analysis.CriticalPath;
 import io.bumpless.model.analysis.Mode;
@@ -33,6 +33,12 @@ import org.junit.jupiter.api.Test;
 /** Compares the analysis with production workers whose steps take their declared time. */
 @Tag("slow")
 class ResponseTimeBoundTest {
+  /**
+   * Workers hold frames within the input wait, which a tick that is sealed early can afford. So the
+   * wait ends before every seal, as in the worst case, and 60 ms of the deadline follow it.
+   */
+  private static final Timing TIMING = new Timing(20, 60_500, 500);
+
   private static final int GRAPH_COUNT = 200;
   private static final int MAX_BACKLOG_TICKS = 4;
   private static final long TURN_NS = 5_000;
@@ -51,7 +57,7 @@ class ResponseTimeBoundTest {
             .sorted()
             .toArray();
 
-    assertThat(ratios[GRAPH_COUNT / 2]).isLessThanOrEqualTo(1.35);
+    assertThat(ratios[GRAPH_COUNT / 2]).isLessThanOrEqualTo(1.1);
   }
 
   /** Returns the bound after sealing, as a multiple of the worst simulated cycle after sealing. */
@@ -60,11 +66,13 @@ class ResponseTimeBoundTest {
     int workerCount = 3 * random.nextInt(3, 8);
     long linkDelayUs = 1_000L * random.nextInt(5);
     Topology topology = SimulatedCluster.createTopology(3, workerCount, 3, linkDelayUs);
-    Network network = IrregularNetworks.createNetwork(random);
+    Network graph = IrregularNetworks.createNetwork(random);
+    Network network = new Network(TIMING, graph.substations(), graph.components());
     Simulation simulation = new Simulation(seed);
     simulation.getNetwork().setConditions(HOPS);
     SimulatedCluster cluster = new SimulatedCluster(simulation, topology);
-    SubstationFeed feed = new SubstationFeed(simulation, topology.getNames(NodeRole.GATEWAY));
+    SubstationFeed feed =
+        new SubstationFeed(simulation, topology.getNames(NodeRole.GATEWAY), TIMING);
     for (Topology.Node node : topology.nodes()) {
       simulation.getNode(node.name()).setStepTimeFactor(1);
       simulation.getNode(node.name()).setTurnNs(TURN_NS);

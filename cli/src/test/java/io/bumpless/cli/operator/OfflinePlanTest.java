@@ -34,9 +34,9 @@ class OfflinePlanTest {
   @Test
   void printsTheMarginsLoadsAndCriticalPath(@TempDir Path directory) throws IOException {
     assertThat(runPlan(directory, "wcet_us: 9000").assertExitCode(0).stdout())
-        .contains("45.4 ms after", "delivery to north", "19%", "2 (worker-0, worker-1)");
+        .contains("43.4 ms after", "delivery to north", "19%", "2 (worker-0, worker-1)");
     assertThat(runPlan(directory, "wcet_us: 9000", "--json").stdout())
-        .contains("\"refusals\":[]", "\"warnings\":[\"replicas=2 masks", "\"margin_after_us\":453");
+        .contains("\"refusals\":[]", "\"warnings\":[\"replicas=2 masks", "\"margin_after_us\":433");
   }
 
   @Test
