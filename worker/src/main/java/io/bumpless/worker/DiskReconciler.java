@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.bumpless.protocol.TransferMessage;
 import io.bumpless.protocol.WorkerAssignment;
+import io.bumpless.worker.HoldingTracker.Holding;
 import io.bumpless.worker.region.ReplicaSet;
 import io.bumpless.worker.replica.RecoveryPath;
 import io.bumpless.worker.replica.ReplicaServices;
@@ -21,7 +22,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
-import org.agrona.collections.IntArrayList;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntArrayQueue;
 import org.jspecify.annotations.Nullable;
 
@@ -48,7 +49,8 @@ final class DiskReconciler {
   /** The components for which a check has found a snapshot to copy, or one still being written. */
   private final Set<Integer> incompleteIds = new TreeSet<>();
 
-  private @Nullable Holdings holdings;
+  private final Int2ObjectHashMap<Holding> holdingsByStream = new Int2ObjectHashMap<>();
+  private @Nullable WorkerAssignment assignment;
   private long checkedRevocationCount;
   private final Map<Integer, Long> candidateTicksByStream = new HashMap<>();
 
@@ -67,11 +69,18 @@ final class DiskReconciler {
             () -> services.countPath(RecoveryPath.SNAPSHOT_COPIED_TO_DISK));
   }
 
-  void applyHoldings(Holdings newHoldings) {
-    holdings = newHoldings;
-    store.getArchive().setRateHz(newHoldings.assignment.timing().rateHz());
+  void applyHoldings(HoldingTracker.Update update) {
+    boolean isFirst = assignment == null;
+    assignment = update.assignment();
+    store.getArchive().setRateHz(assignment.timing().rateHz());
+    update.removedIds().forEach(holdingsByStream::remove);
+    for (Holding holding : update.changed()) {
+      holdingsByStream.put(holding.plan().streamId(), holding);
+      uncheckedIds.addInt(holding.plan().streamId());
+    }
+
     long newestGeneration = 0;
-    for (WorkerAssignment.ComponentPlan plan : newHoldings.disputedPlans) {
+    for (WorkerAssignment.ComponentPlan plan : update.disputedPlans()) {
       revokeUnselectedCandidate(plan);
       newestGeneration = Math.max(newestGeneration, plan.restartGeneration());
       if (plan.restartGeneration() > store.getGeneration()) {
@@ -79,45 +88,39 @@ final class DiskReconciler {
       }
     }
     store.raiseGeneration(newestGeneration);
-    if (newHoldings.hasChanges) {
-      store.retainComponents(newHoldings.holdingsByStream::containsKey);
-      archiveRepair.setAssignedStreams(
-          newHoldings.holdingsByStream.keySet(), newHoldings.changedHolders);
+    if (isFirst || !update.removedIds().isEmpty() || !update.changed().isEmpty()) {
+      store.retainComponents(holdingsByStream::containsKey);
     }
-    scheduleChecks(newHoldings.changedIds);
+    archiveRepair.setAssignedStreams(holdingsByStream.keySet(), update.changedHolders());
+    services.jobs().scheduleBookkeeping(sliceAction);
   }
 
   /** Starts to check the components that may lack a snapshot, unless a check is under way. */
   void startPeriodicCheck() {
-    if (holdings != null) {
-      announcer.sendRequests();
+    if (assignment == null) {
+      return;
     }
-    if (holdings != null && uncheckedIds.isEmpty()) {
-      boolean hasRevoked = store.getRevocationCount() != checkedRevocationCount;
-      checkedRevocationCount = store.getRevocationCount();
-      scheduleChecks(hasRevoked ? holdings.streamIds : new IntArrayList());
+    announcer.sendRequests();
+    if (uncheckedIds.isEmpty()) {
+      if (store.getRevocationCount() != checkedRevocationCount) {
+        checkedRevocationCount = store.getRevocationCount();
+        holdingsByStream.forEachInt((streamId, _) -> uncheckedIds.addInt(streamId));
+      }
+      services.jobs().scheduleBookkeeping(sliceAction);
     }
   }
 
   private Set<String> collectHolders() {
     Set<String> holders = new TreeSet<>();
-    requireNonNull(holdings)
-        .holdingsByStream
-        .values()
-        .forEach(holding -> holders.addAll(holding.plan().getHolders()));
+    holdingsByStream.values().forEach(holding -> holders.addAll(holding.plan().getHolders()));
     return holders;
-  }
-
-  private void scheduleChecks(IntArrayList streamIds) {
-    streamIds.forEachInt(uncheckedIds::addInt);
-    services.jobs().scheduleBookkeeping(sliceAction);
   }
 
   /** Deletes the snapshots that are obsolete or wrong. After the last slice, it copies others. */
   private void checkSlice() {
-    Holdings current = requireNonNull(holdings);
+
     for (int count = 0; count < SLICE_COMPONENT_COUNT && !uncheckedIds.isEmpty(); count++) {
-      Holdings.Holding holding = current.holdingsByStream.get(uncheckedIds.pollInt());
+      Holding holding = holdingsByStream.get(uncheckedIds.pollInt());
       if (holding != null) {
         store.deleteRange(holding.plan().streamId(), 0, holding.plan().cutTick());
         if (!listMissingImages(holding.plan(), false).isEmpty() || isBeingWritten(holding.plan())) {
@@ -126,7 +129,7 @@ final class DiskReconciler {
       }
     }
     if (uncheckedIds.isEmpty()) {
-      copyMissingImages(current);
+      copyMissingImages();
     } else {
       services.jobs().scheduleBookkeeping(sliceAction);
     }
@@ -155,11 +158,11 @@ final class DiskReconciler {
     return base != null && services.writer().isPending(base.streamId(), base.minTick());
   }
 
-  private void copyMissingImages(Holdings current) {
+  private void copyMissingImages() {
     Set<Integer> copyingIds = incompleteIds.isEmpty() ? Set.of() : replicas.findCopyingStreamIds();
     Map<Integer, List<WorkerAssignment.StoredImage>> imagesByRegion = new TreeMap<>();
     for (int streamId : List.copyOf(incompleteIds)) {
-      Holdings.Holding holding = current.holdingsByStream.get(streamId);
+      Holding holding = holdingsByStream.get(streamId);
       List<WorkerAssignment.StoredImage> images =
           holding == null
               ? List.of()
@@ -176,7 +179,7 @@ final class DiskReconciler {
     List<List<WorkerAssignment.StoredImage>> missing = new ArrayList<>(imagesByRegion.values());
     // Only the images of one import or change share a file, because they are deleted together.
     missing.addAll(
-        current.assignment.savedStates().stream()
+        requireNonNull(assignment).savedStates().stream()
             .filter(state -> state.selector().digest() != null && isMissing(state.selector()))
             .collect(
                 Collectors.groupingBy(

@@ -34,7 +34,6 @@ import io.bumpless.worker.transfer.ImageServer;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -55,7 +54,7 @@ public final class Worker implements Role {
   private static final long MEMORY_RELEASE_BYTES = 128 << 20;
 
   /** What is derived from an assignment off the event loop. */
-  private record IndexedAssignment(AssignmentUpdate update, Holdings holdings) {}
+  private record IndexedAssignment(AssignmentUpdate update, HoldingTracker.Update holdings) {}
 
   private final ArtifactStore artifacts;
   private final Inspector inspector;
@@ -69,11 +68,9 @@ public final class Worker implements Role {
   private final ShadowRuns shadows;
   private final AssignmentStore<WorkerAssignment, IndexedAssignment> assignments;
   private final AssignmentUpdate.Factory updates;
+  private final HoldingTracker holdingTracker = new HoldingTracker();
   private final RouteIndex.Cache routeIndexes = new RouteIndex.Cache();
   private final StatusReporter reporter;
-
-  /** Only {@link #indexAssignment} uses it. */
-  private @Nullable Holdings lastHoldings;
 
   private volatile boolean isPauseMasked = true;
 
@@ -206,11 +203,8 @@ public final class Worker implements Role {
 
   /** Runs off the event loop, and deletes the JARs that the assignment no longer names. */
   private IndexedAssignment indexAssignment(WorkerAssignment assignment) throws IOException {
-    Holdings holdings = new Holdings(assignment, lastHoldings);
-    lastHoldings = holdings;
-    if (holdings.hasChanges) {
-      artifacts.retain(holdings.collectArtifactSha256s());
-    }
+    HoldingTracker.Update holdings = holdingTracker.compareAssignment(assignment);
+    artifacts.retain(holdingTracker.getArtifactSha256s());
     return new IndexedAssignment(
         updates.createUpdate(assignment, routeIndexes.getIndex(assignment.routes())), holdings);
   }

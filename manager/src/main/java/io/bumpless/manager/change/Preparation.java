@@ -126,6 +126,9 @@ public final class Preparation {
 
   /** A worker steps no input of an unknown epoch, so unedited components need the plan too. */
   private Optional<String> findComponentWithoutPlan() {
+    if (layout.getUsedNodes().stream().allMatch(readiness::hasPlan)) {
+      return Optional.empty();
+    }
     return layout.getRegions().stream()
         .filter(region -> !region.findGroupIds(transition.epoch()).isEmpty())
         .flatMap(region -> region.components().stream())

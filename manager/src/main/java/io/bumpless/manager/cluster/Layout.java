@@ -12,6 +12,7 @@ import io.bumpless.protocol.GatewayAssignment.GroupPlan;
 import io.bumpless.protocol.TransferMessage;
 import io.bumpless.protocol.WorkerAssignment;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,7 @@ public final class Layout {
   /** By node, the count of the components that it holds or the groups that it hosts. */
   private final Map<String, Integer> useCountsByNode;
 
+  private final int disputedCount;
   private final boolean hasUnknownNodes;
 
   /**
@@ -73,6 +75,11 @@ public final class Layout {
     countUses(
         before.components(), overlap.components(), component -> component.hosting().getHolders());
     countUses(before.groups(), overlap.groups(), GroupPlan::gateways);
+    int[] changedIds = IdMap.findChangedIds(before.components(), overlap.components());
+    disputedCount =
+        (previous == null ? 0 : previous.disputedCount)
+            + countDisputed(overlap, changedIds)
+            - countDisputed(before, changedIds);
     hasUnknownNodes =
         topology.listKnownNodes().stream()
                 .map(Topology.Node::name)
@@ -121,6 +128,11 @@ public final class Layout {
   @Nullable Region findRegionById(int regionId) {
     Region region = regions.findRegion(regionId);
     return region != null && region.getId() == regionId ? region : null;
+  }
+
+  /** Returns true if the log has a dispute for some component. */
+  public boolean hasDispute() {
+    return disputedCount > 0;
   }
 
   /** Returns true if the cluster uses a node that this manager's cluster file does not list yet. */
@@ -175,6 +187,14 @@ public final class Layout {
     long baseTicks = desired.getTiming().countTicks(checkpointInterval.toMillis() * 1000);
     return new WorkerAssignment.CheckpointSchedule(
         multiple * baseTicks, (long) (((region.getId() * 0.618034) % 1) * baseTicks));
+  }
+
+  private static int countDisputed(Deployment deployment, int[] streamIds) {
+    return (int)
+        Arrays.stream(streamIds)
+            .mapToObj(streamId -> deployment.components().get(streamId))
+            .filter(component -> component != null && component.trust().dispute() != null)
+            .count();
   }
 
   private <T> void countUses(

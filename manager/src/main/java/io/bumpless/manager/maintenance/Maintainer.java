@@ -47,7 +47,6 @@ public final class Maintainer {
   private final IsolatedWorkers isolatedWorkers = new IsolatedWorkers();
   private final RepairSchedule repairSchedule = new RepairSchedule();
   private boolean isRunning;
-  private boolean hasDispute;
 
   /** Cuts are recorded together, because each entry costs every manager an fsync. */
   private long nextCutNs;
@@ -98,10 +97,7 @@ public final class Maintainer {
    * failed.
    */
   private long getIntervalNs(Layout layout, Observation observation) {
-    if (layout.getDesired().version() != lastVersion) {
-      hasDispute = layout.getRegions().stream().anyMatch(region -> region.findDispute() != null);
-    }
-    if (hasDispute
+    if (layout.hasDispute()
         || observation.hasDisputes()
         || !observation.workers().keySet().containsAll(lastWorkers)) {
       return 0;

@@ -79,6 +79,7 @@ final class RegionScreen {
         || (component.cutTick() != 0 && component.trust().cutDigest() == null)
         || !hosting.voters().isEmpty()
         || hosting.hosts().size() != hosting.targets().size()
+        || (hosting.hosts().size() == 1 && hosting.archives().isEmpty())
         || (!unusualNodes.isEmpty() && !Collections.disjoint(unusualNodes, hosting.getHolders()));
   }
 }

@@ -11,6 +11,8 @@ final class RepairSchedule {
   /** The sizes of states also affect a placement, but change slowly. */
   private static final long MAX_INTERVAL_NS = 30_000_000_000L;
 
+  private static final long REBALANCING_INTERVAL_NS = 2_000_000_000;
+
   /** What a plan depends on, beside the placement and the reports that a screen sees. */
   private record Nodes(Set<String> up, Set<String> lost, Set<String> slow, List<String> drained) {}
 
@@ -35,15 +37,24 @@ final class RepairSchedule {
     boolean isRepeated =
         !isUnusual
             && idleRound != null
-            && nowNs - idleRound.timeNs() < MAX_INTERVAL_NS
             && nodes.equals(idleRound.nodes())
-            && desired.transitions().equals(idleRound.desired().transitions())
-            && desired.deployment().hasSamePlacement(idleRound.desired().deployment());
+            && nowNs - idleRound.timeNs() < getIntervalNs(idleRound.desired(), desired);
     if (!isRepeated) {
       idleRound = null;
       startedRound = isUnusual ? null : new IdleRound(desired, nodes, nowNs);
     }
     return !isRepeated;
+  }
+
+  /**
+   * A change places its own components, so only a rebalancing can follow, and only after its end.
+   */
+  private static long getIntervalNs(DesiredState planned, DesiredState desired) {
+    return !desired.transitions().isEmpty()
+            || (planned.transitions().isEmpty()
+                && desired.deployment().hasSamePlacement(planned.deployment()))
+        ? MAX_INTERVAL_NS
+        : REBALANCING_INTERVAL_NS;
   }
 
   /** Records that the round which was started last has found nothing to do. */

@@ -226,6 +226,7 @@ public final class ClusterState {
             && relocate.changeSequence() == changes.getLastSequence()) {
           desired =
               desired.withDeployment(index, desired.deployment().withHostings(relocate.hostings()));
+          maintenanceVersion = index;
           administration.addRelocations(relocate.relocations());
         }
       }

@@ -21,6 +21,10 @@ import java.util.Optional;
 final class AssignmentFiles {
   private static final String BASE_NAME = "assignment";
   private static final String UPDATES_NAME = "assignment-updates";
+
+  /** Below this size, the fsyncs of a replacement cost more than its bytes. */
+  private static final int MIN_REPLACEMENT_BYTES = 32 << 10;
+
   private static final Codec<Base> BASE_CODEC = Codec.of(Base.class);
   private static final Codec<Updates> UPDATES_CODEC = Codec.of(Updates.class);
 
@@ -35,6 +39,8 @@ final class AssignmentFiles {
   private final AtomicFile baseFile;
   private final AtomicFile updatesFile;
   private final List<Update> updates = new ArrayList<>();
+
+  /** 0 until this process has written the first file. */
   private long baseVersion;
 
   /** What may be written to the second file before replacing the first one is cheaper. */
@@ -80,18 +86,29 @@ final class AssignmentFiles {
   /** Durably stores {@code added}, after which the assignment consists of {@code entries}. */
   void storeUpdates(List<Update> added, Collection<AssignmentEntry> entries) throws IOException {
     updates.addAll(added);
-    remainingBytes -= updates.stream().mapToLong(update -> update.edits().length).sum();
-    if (remainingBytes > 0) {
-      updatesFile.write(UPDATES_CODEC.encode(new Updates(baseVersion, updates)));
-      return;
+    if (baseVersion == 0 || added.stream().anyMatch(Update::isComplete)) {
+      replaceBase(entries);
+    } else {
+      byte[] content = UPDATES_CODEC.encode(new Updates(baseVersion, updates));
+      updatesFile.write(content);
+      remainingBytes -= content.length;
     }
-    Update last = added.getLast();
+  }
+
+  /** Returns true once {@link #replaceBase} is cheaper than writing the updates again and again. */
+  boolean isReplacementDue() {
+    return remainingBytes < 0;
+  }
+
+  /** Replaces both files by {@code entries}, which must result from the stored updates. */
+  void replaceBase(Collection<AssignmentEntry> entries) throws IOException {
+    Update last = updates.getLast();
     byte[] assignment = AssignmentEdits.ofEntries(entries).encode();
     baseFile.write(
         BASE_CODEC.encode(new Base(new Versioned(last.version(), assignment), last.digest())));
     storage.delete(UPDATES_NAME);
     updates.clear();
     baseVersion = last.version();
-    remainingBytes = assignment.length;
+    remainingBytes = Math.max(assignment.length, MIN_REPLACEMENT_BYTES);
   }
 }

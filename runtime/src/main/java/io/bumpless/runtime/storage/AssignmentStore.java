@@ -110,8 +110,19 @@ public final class AssignmentStore<A, T> {
             converted -> {
               isStoring = false;
               applyAssignment(updates.getLast().version(), converted);
+              compactFilesIfDue();
               storePendingUpdates();
             });
+  }
+
+  /** It follows the acknowledgement, so that no change waits for it. */
+  private void compactFilesIfDue() {
+    if (files.isReplacementDue()) {
+      environment
+          .scheduler()
+          .execute(
+              Scheduler.Lane.CONTROL, () -> files.replaceBase(assembler.getEntries()), () -> {});
+    }
   }
 
   private void applyEdits(List<Update> updates) {

@@ -78,11 +78,11 @@ class AssignmentStoreTest {
 
   @Test
   void restartKeepsEveryAcknowledgedVersion() {
-    for (int version = 2; version < 60; version++) {
+    for (int version = 2; version < 300; version++) {
       sendUpdate(createDelta(version));
-      simulation.runFor(Duration.ofNanos(version % 7 == 0 ? version * 30_000L : 1_000_000_000));
+      simulation.runFor(Duration.ofNanos(version % 97 == 0 ? version * 3_000L : 1_000_000_000));
       long acknowledgedVersion = store.getAppliedVersion();
-      if (version % 7 == 0 || version % 19 == 0) {
+      if (version % 97 == 0 || version > 290) {
         restartNode();
         assertThat(store.getAppliedVersion()).isGreaterThanOrEqualTo(acknowledgedVersion);
         sendUpdate(createDelta(version));
