@@ -56,6 +56,7 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Planning from the edits](incremental-planning.md)
 - [Assignments as deltas](assignment-deltas.md)
 - [Cuts during changes](cuts-during-changes.md)
+- [The managers in steady state](manager-steady-state.md)
 - [Schedulability analysis](schedulability.md)
 - [Concurrent changes](concurrent-changes.md)
 - [Automatic revert and rollouts](automatic-revert.md)

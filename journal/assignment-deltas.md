@@ -34,7 +34,8 @@ and the other has never seen would stay. A delta names the sum of the hashes of 
 and needs no progress timer. Updates above 32 KiB use the bulk connection. A queue of unacknowledged deltas would avoid the whole assignment after a loss, but losses are rare.
 
 **On disk** there are two atomic files, the assignment and the updates since. An appended log would write less, but cannot tell a damaged last record from an interrupted write.
-The node would then start on an older assignment than it has acknowledged, and delete the snapshots and votes that only the newer one names.
+The node would then start on an older assignment than it has acknowledged, and delete the snapshots and votes that only the newer one names. The two files are merged after an
+acknowledgement, so that no change waits for it.
 
 **Preparations** go only to workers that rehearse or switch something. The others get the epoch's number, without which they step none of its ticks. Each worker used to
 subscribe to every group of the region for the activation tick; now it takes one group upstream of each edited revision.
@@ -63,3 +64,7 @@ At 2,406 components, a swap takes 2.9 instead of 20 ms, and a move 6 instead of 
   One entry per block of components would be smaller, but a move would then resend its whole block.
 - **A whole assignment is 60% larger,** because each stream has its own route entry. It is sent for the first network, and to a node that has missed an update.
 - **Moves and new edges still cost a pass over the region,** mostly in `Region.findAll`, which `PipelineJoins` repeats, and in `ConnectedParts`.
+
+With real processes, three swaps of one component among 4,000 connected substations took 1.2, 1.6 and 1.0 s, and a swap of 50 took 3.4 s, with no missed cycle inside them. That was one run with nine
+gateways and 12 workers on 12 cores, with a profiler and about 15% steal; the target is 0.5 s. In the fastest, planning ended after 220 ms, the three workers had applied their delta after 380, the commit
+came after 520 and the activation after 850. With three gateways, those were saturated, and most cycles missed.
