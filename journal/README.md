@@ -29,6 +29,8 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Recovering a replica's state and inputs](state-recovery.md)
 - [Snapshots of running state](snapshots.md)
 - [Migration and rehearsal without a second copy in the step](migration-and-rehearsal.md)
+- [Reconciling one group of fragments, in slices](incremental-reconciliation.md)
+- [Rehearsing thousands of unchanged consumers](screening-consumers.md)
 - [Transferring a state from several replicas](multi-source-transfer.md)
 - [Export, import and restore of state](saved-state.md)
 - [Leaving a thread whose step overruns](detachable-tasks.md)
@@ -58,6 +60,7 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Cuts during changes](cuts-during-changes.md)
 - [The managers in steady state](manager-steady-state.md)
 - [Schedulability analysis](schedulability.md)
+- [The time to apply a change](time-to-apply.md)
 - [Concurrent changes](concurrent-changes.md)
 - [Automatic revert and rollouts](automatic-revert.md)
 - [Shadow runs](shadow-runs.md)
