@@ -8,5 +8,5 @@ figures were equal without it. A gateway holds a command for up to 2 ms, and the
 The test shifts each cycle to its seal, which a hold that depends on the time in the tick does not allow. Adding 2 ms to every bound would have hidden errors of that size in the workers' part.
 So it compares that part with the time at which the first gateway has the command's quorum, and checks the hold by itself.
 
-One graph later exceeded its bound by 76 µs. Its trace showed a worker that held a frame across a step of 2.7 ms, 8 ms into a tick that was sealed after 3. Workers do that within the input wait, so the shift to the seal is wrong there too.
+One graph later exceeded its bound by 76 µs. Its trace showed a worker that held a frame for 2.7 ms, 8 ms into a tick that was sealed after 3. Workers do that within the input wait, so the shift to the seal is wrong there too.
 The test now has an input wait of 0.5 ms, with the same time after it. That also removes the jitter that the bound allowed for and the simulation never had: the ratio of bound to worst cycle is 1.004 at least and 1.025 in the median, where it was 1.3.
