@@ -55,5 +55,8 @@ Not built: each member could decide with a partner of its own, since two members
 - That planted bug went unnoticed at first, even in 24 million states: the wrong decision needs a third round, and the restart models have two. They now assert that a recovered estimate has the decided record.
 - **That assertion also refuted the first fix**, which was committed for about half an hour because only the planted bugs' results were read. A member that had lost its disk copied its partner's first-round vote without the vote, and could then
   merge that decided record with the third member's. It now takes the record to the second round. 464 seeds of `SealingFaultTest` had not found this; `TickAgreementTest`, which takes the models' steps with the real code, does.
+- With old disks and a second restarting member, it also found an older fault, which needs two lost disks of one member within one tick. A recovering member combined an early answer of one peer with the other's old disk, and so passed
+  the round in which those two had decided. Asking both again when either restarts was refuted too: the third member can still decide with the dead process until it hears the new one. So an answer now names the processes
+  that its sender accepts, and is discarded if one of them is outdated.
 
 **Test.** `ConflictingInputsTest` gives the other input to each member, and stops, restarts or wipes each. The sealer no longer sees sessions, so the two senders of `SealingFaultTest` are this case too.

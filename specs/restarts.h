@@ -13,6 +13,8 @@ bool is_fenced[9];
 byte answers[9] = NO_ANSWER;
 /* The answer is from an old incarnation. */
 bool is_outdated[9];
+/* The answer is from before its sender fenced the third member's old incarnation. */
+bool is_early[9];
 byte unrecovered_disk = NOBODY;
 /* A copy of the disk of member 0. */
 byte old_disk;
@@ -63,6 +65,10 @@ inline restart() {
   ANSWER(2) = NO_ANSWER;
   is_outdated[PAIR(PEER(m, 1), m)] = answers[PAIR(PEER(m, 1), m)] != NO_ANSWER;
   is_outdated[PAIR(PEER(m, 2), m)] = answers[PAIR(PEER(m, 2), m)] != NO_ANSWER;
+  is_early[PAIR(PEER(m, 1), PEER(m, 2))] = answers[PAIR(PEER(m, 1), PEER(m, 2))] != NO_ANSWER;
+  is_early[PAIR(PEER(m, 2), PEER(m, 1))] = answers[PAIR(PEER(m, 2), PEER(m, 1))] != NO_ANSWER;
+  is_early[PAIR(m, PEER(m, 1))] = false;
+  is_early[PAIR(m, PEER(m, 2))] = false;
   is_outdated[PAIR(m, PEER(m, 1))] = false;
   is_outdated[PAIR(m, PEER(m, 2))] = false
 }
@@ -76,10 +82,32 @@ inline fence_at(peer, restarted) {
   is_outdated[PAIR(peer, restarted)] = false
 }
 
+/*
+ * VoterRecovery.discardEarlyAnswers. The sender of an early answer may since have decided with the
+ * third member's old incarnation, whose successor may have an old disk.
+ */
+inline discard_if_early(offset) {
+#ifndef BUG_KEEP_AN_EARLY_ANSWER
+  if
+  :: is_early[PAIR(m, PEER(m, offset))] && !is_outdated[PAIR(m, PEER(m, 3 - offset))] &&
+     ANSWER(3 - offset) != NO_ANSWER && ANSWER(3 - offset) > 0 ->
+     ANSWER(offset) = NO_ANSWER;
+     is_outdated[PAIR(m, PEER(m, offset))] = false;
+     is_early[PAIR(m, PEER(m, offset))] = false
+  :: else
+  fi;
+#endif
+  skip
+}
+
 inline get_answer(offset) {
   fence_at(PEER(m, offset), m);
   fence_at(m, PEER(m, offset));
   ANSWER(offset) = current[PEER(m, offset)];
+  is_early[PAIR(m, PEER(m, offset))] =
+    is_recovering[PEER(m, 3 - offset)] && HEARS(PEER(m, offset), PEER(m, 3 - offset));
+  discard_if_early(1);
+  discard_if_early(2);
   for (round_index : 1 .. ROUNDS) {
     SENT(m, round_index) = (HEARS(PEER(m, 1), m) || HEARS(PEER(m, 2), m) -> SENT(m, round_index) : 0)
   }
@@ -123,6 +151,7 @@ inline finish_recovery(merged_value) {
   for (sender_index : 0 .. 2) {
     is_fenced[PAIR(sender_index, m)] = false;
     is_outdated[PAIR(m, sender_index)] = false;
+    is_early[PAIR(m, sender_index)] = false;
     answers[PAIR(m, sender_index)] = NO_ANSWER
   }
   is_recovering[m] = false;

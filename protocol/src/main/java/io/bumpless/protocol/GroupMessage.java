@@ -1,6 +1,7 @@
 package io.bumpless.protocol;
 
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** To one gateway of one input group. A consensus instance is named by its record's first tick. */
@@ -85,8 +86,14 @@ public sealed interface GroupMessage {
 
   /**
    * Everything that the receiver may have voted for with the sender, before {@code incarnation}.
+   *
+   * @param peerIncarnations for each gateway that the sender has heard, the process that it accepts
    */
-  record VoterState(long incarnation, long decidedEndTick, List<Estimate> estimates)
+  record VoterState(
+      long incarnation,
+      long decidedEndTick,
+      List<Estimate> estimates,
+      Map<String, Long> peerIncarnations)
       implements GroupMessage {}
 
   /** From the deciding group, which has sealed {@code attempt}: asks for a vote. */

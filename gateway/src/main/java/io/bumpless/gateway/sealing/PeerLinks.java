@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Batches the messages of all groups per peer, and fences the incarnations that a peer has left
@@ -56,6 +57,14 @@ final class PeerLinks {
 
   long getIncarnation() {
     return incarnation;
+  }
+
+  /** Returns the process that was heard last, for each gateway that has sent a batch. */
+  Map<String, Long> getPeerIncarnations() {
+    Map<String, Long> incarnations = new TreeMap<>();
+    links.forEach((peer, link) -> incarnations.put(peer, link.peerIncarnation));
+    incarnations.values().removeIf(peerIncarnation -> peerIncarnation == 0);
+    return incarnations;
   }
 
   void addKnownGroup(int groupId) {

@@ -87,7 +87,10 @@ final class VoterRecovery {
   void handleRecover(String gateway, GroupMessage.Recover request) {
     var state =
         new GroupMessage.VoterState(
-            request.incarnation(), decided.getEndTick(), consensus.listOwnEstimates());
+            request.incarnation(),
+            decided.getEndTick(),
+            consensus.listOwnEstimates(),
+            context.links().getPeerIncarnations());
     context.sealLog().runWhenDurable(() -> members.send(gateway, state));
   }
 
@@ -95,6 +98,7 @@ final class VoterRecovery {
     if (state.incarnation() == context.links().getIncarnation()
         && consensus.getRecoveredVersion() < getNewestVersion()) {
       answersByGateway.putIfAbsent(gateway, state);
+      discardEarlyAnswers();
     }
   }
 
@@ -131,6 +135,28 @@ final class VoterRecovery {
       followsRecovered = true;
     }
     answersByGateway.clear();
+  }
+
+  /**
+   * Discards the answers whose sender still accepted an earlier process of another gateway. It may
+   * since have decided with that process, in a round for which the other now has an old estimate.
+   */
+  private void discardEarlyAnswers() {
+    Map<String, Long> incarnations = context.links().getPeerIncarnations();
+    List<String> gatewaysWithEstimates =
+        answersByGateway.entrySet().stream()
+            .filter(answer -> !answer.getValue().estimates().isEmpty())
+            .map(Map.Entry::getKey)
+            .toList();
+    for (String gateway : gatewaysWithEstimates) {
+      answersByGateway
+          .values()
+          .removeIf(
+              answer -> {
+                Long accepted = answer.peerIncarnations().get(gateway);
+                return accepted != null && !accepted.equals(incarnations.get(gateway));
+              });
+    }
   }
 
   private void finishRecovery(Membership membership, List<Estimate> answers) {
