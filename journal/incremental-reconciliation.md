@@ -34,7 +34,7 @@ An overrunning step therefore delays the update of its own group only. Before, i
 ## Results
 
 One run each on an idle 32-core machine, with at most 0.1% steal time. They include the batched and screened rehearsals, and assignments as deltas; the gains were not
-measured apart there. Without those last two, 1,000 connected substations missed 0 on six cores, where the release missed 19,376 on ten.
+measured apart there. Before the screening and the deltas, 1,000 connected substations missed 0 on six cores, where the release missed 19,376 on ten.
 
 | change | missed in it | p99.9 in it, ms | applied after, s |
 | --- | --- | --- | --- |

@@ -47,7 +47,7 @@ no-gos. Single turns of a gateway's loop took up to 166 ms. In the simulator, a 
 - The lead grows by 0.7 ms per group, to 6 ticks here.
 
 Two runs then missed no cycle in that change. The three were not measured apart, and other work on the gateways was merged between the runs. One of the two missed 16,000 cycles about 10 s
-after the change; the other had ended by then. The checkpoint that retires the old revisions is the suspect.
+after the change; the other had ended by then. That was the last second of its load, and possibly that of the checkpoint that retires the old revisions. The cause was not isolated.
 
 ## At 60 Hz
 
