@@ -44,3 +44,15 @@ while a substation is unlocated or its own gateways are silent. It opens a bulk 
 - A client loop needs 26 to 28 us per connection and tick on this virtual machine. Two thirds are kernel time, of which sending, with the receiver's half of loopback, is the most. Only fewer system calls would lower that, as with io_uring.
 - The cycle loop needs 7 to 9 us, so one gateway ends at about 110,000 inputs a second. The target needs each substation's three gateways to be chosen from at least six.
 - The Java client needs 44 us, which for three gateways each is 19 cores.
+
+One attempt on 32 cores, with the Java client at 60 Hz and a single run of each size, **failed**:
+
+| substations; gateways | steal | result |
+| --- | --- | --- |
+| 800; 6 | 35% | 79% missed, with no violation. The last two seconds missed 19% |
+| 1,200; 6 | about 20% | Not finished after 105 s |
+| 1,600; 9 | under 1% | Not finished after 105 s, with 27 cores busy on average |
+| 2,400; 12 | about 16% | Not finished after 105 s |
+
+At 800, a cycle cost 104 us in the client's loop, 117 in the client loops of its three gateways, 66 in their cycle loops and 39 in workers. 32 cores have 222 us for each of 144,000 cycles a second, and a cycle's six
+sends and six receives take about that by themselves. In a profile at 300 substations, the client's loop spent 53% in `send` and 14% in TLS, and a gateway's client loop 45% in waiting for and waking from `epoll`.
