@@ -47,3 +47,6 @@ After [the workers' share](worker-cycle-cost.md) fell, on two pinned cores witho
 - The scenario with single faults did not finish within 340 s, in two runs. Its changes took up to a minute each, and a restarted gateway refused connections for over ten seconds.
 
 The worker's loop needs 86 to 113 µs per cycle there, and steps are a fifth of that. So the bug stays open.
+
+A wrong guess was that `JobScheduler` prolongs lateness by pausing between slices of catching up. With 200 substations on two cores, four pauses of all workers for 0.3 s missed 5,173 cycles as it is, 4,916 without
+pauses in the last second of a backlog, and 4,692 with a constant share. That is one run each, and the four pauses of one run differed by more. Nothing was changed.

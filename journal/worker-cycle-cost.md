@@ -15,7 +15,8 @@ Runs with more than 0.25 stolen cores of six were discarded: five, in most of wh
 
 | change | worker event loop, µs per cycle |
 | --- | --- |
-| The replicas of a fragment share a `TickCursor`, [polls and timers visit a watch list](status-reports.md), and histories, step times and wiring are in the fragment's arrays | 45.8 to 31.4 |
+| The replicas of a fragment share a `TickCursor`, and [polls and timers visit a watch list](status-reports.md) | 45.5 to 38.0 |
+| The same, with histories, step times and wiring in the fragment's arrays | 45.8 to 31.4 |
 | Prefetching one level of references at a time; no repeated stores of references; histories recorded inside the step | 31.1 to 29.8, with the mistake below. Collections: 1.27 to 0.91 |
 | The same without the mistake; small states are copied for a snapshot; the disk is checked and its report sorted only where it has changed | 31.3 to 26.1 |
 
@@ -24,9 +25,12 @@ a component's last step, however long ago that was.
 
 **Mistake.** The prefetch read a component with `getClass() == Component.class`. The compiler knows that no object has an interface as its class, and removed the read: 8% of the loop.
 
+**No gain shown.** `CheckpointTask` takes a checkpoint's snapshots while no live step is ready, because the profile has 2 µs per replica for them, at one tick for a whole region. In a connected grid of 660 substations on three
+workers, neither it nor the former code had a slow tick at the checkpoints. Their slowest cycles took 40.5 and 24.8 ms with it, and 33.3 and 59.0 ms without, at unrelated ticks. Remove it if a larger grid shows nothing either.
+
 ## Against the release
 
-32 otherwise idle cores without steal, ten for each cluster, both at once, with ahead-of-time profiles. One run each. They include the other changes since the release.
+32 otherwise idle cores without steal, ten for each cluster, both at once, with ahead-of-time profiles. One run each, before the heartbeats and `CheckpointTask`. They include the other changes since the release.
 
 | µs per cycle | release: loop, all of a worker's threads | now |
 | --- | --- | --- |
@@ -35,7 +39,7 @@ a component's last step, however long ago that was.
 | 20 s with a swap of 50 components | 44.8, 63.5 | 26.9, 38.5 |
 | 400 substations with pinned components, two replicas and a move of 2 GiB, on six cores | 145, 264 | 108, 176 |
 
-With all roles, the third row is 8,299 and 12,500 cycles a second per core, and the fourth 2,808 and 3,872. The target of 25 µs for all roles is missed by far: they need 70.
+With all roles, the third row is 8,299 and 12,500 cycles a second per core, and the fourth 2,808 and 3,872. The target of 25 µs for all roles is missed by far: they need 70 in the third row.
 
 ## What stands in the way
 
