@@ -65,6 +65,9 @@ The two builds alternated. No cycle was missed. The figures are cycles per secon
 
 The second build also has tracing, hedged frames and the new sealing, so the table does not tell what the hash costs a built-in type. Its first run waited 15 s for virtual CPUs.
 
+With the optimizing compiler, the same network ran on three workers and six cores, in three alternating pairs. All nodes took 15.1, 15.0 and 15.1 s of CPU time built in, and 14.6, 15.5 and 14.2 s from the JAR, so the
+difference is within the noise. Two earlier pairs, with up to 45% of the time stolen, gave 28.6 and 37.8 s against 26.7 and 30.5 s.
+
 ## A power loss everywhere
 
 At first only a running gateway knew the delivered hash, so after a power loss everywhere a replay with other values continued unnoticed. That made bugs 1, 3, 141, 225 and 260 silent in the one
