@@ -82,6 +82,19 @@ class CycleTimingTest {
       paths.add(testbed.callLeader(service -> service.getCycleTiming("r0-s0", tick)).measured());
     }
 
+    // A path starts in an earlier tick only if that tick's delayed link is late.
+    for (int count = 0; count < 10; count++) {
+      long tick = testbed.getCurrentTick() + 2;
+      fixture.runUntilJustBefore(tick);
+      List<String> workers = testbed.getNames(NodeRole.WORKER);
+      workers.forEach(worker -> getNode(worker).setPaused(true));
+      fixture.simulation.runFor(Duration.ofMillis(65));
+      workers.forEach(worker -> getNode(worker).setPaused(false));
+      fixture.simulation.runFor(Duration.ofMillis(300));
+      paths.add(
+          testbed.callLeader(service -> service.getCycleTiming("r0-s0", tick + 1)).measured());
+    }
+
     assertThat(paths).allMatch(path -> path.missingNode().isEmpty());
     assertThat(paths.stream().flatMap(path -> path.segments().stream()))
         .allMatch(segment -> segment.activity() == Activity.INPUT || segment.durationUs() >= -2)
