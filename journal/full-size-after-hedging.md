@@ -200,10 +200,10 @@ The second build is the commit "Count steal time as a node's delay", without rea
 
 | missed cycles | first build | second build |
 | --- | --- | --- |
-| A gateway loses power; it is restarted after 4 s | 4,270 in 11 s | 268 in 2 s |
+| A gateway loses power; it is restarted after 4 s | 4,286 in 11 s | 268 in 2 s |
 | A busy worker loses power | 0 | 0 |
-| East is cut off for 12 s: the other sites, of 3,360 | 194, and 175 after its return | 563, and 62 after its return |
-| North is cut off for 12 s: the other sites, of 3,120 | about 2,500 | 1,300 |
+| East is cut off for 12 s: the other sites, of 3,360 | 194, and 175 after its return | 568, and 62 after its return |
+| North is cut off for 12 s: the other sites, of 3,120 | 2,532 | 1,300 |
 
-The aim for the last two rows is 0. In the second build, most of the first row of cuts fell into the 3.3 s in which the silent substations were still waited for: 40 ms and two rounds leave too little for the workers.
+The aim for the last two rows is 0. In the second build, most misses of the cut of east fell into the 3.3 s in which the silent substations were still waited for: 40 ms and two rounds leave too little for the workers.
 The cut of north stopped all commands for 5 s, because the replicas in east were still copying 2 GiB after their own cut. `status` had called the region healthy, because it counted the old and the new host of one replica as two.

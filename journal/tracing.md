@@ -67,7 +67,16 @@ All runs shared a busy machine with much steal time, so they compare pairs, and 
 In the last three pairs the compilers were still working, and more so with tracing. The event loops, the trace threads and the collector alone added 5.5%, 4.6% and 6.6% of the baseline's time without its compilers.
 That is about 5 ms a second per node, or 0.5% of a core, beside a baseline of only 0.1 core. These runs are too noisy to show what sharing clock reads gained by itself. Reusing the buffers of the file's frames came after them.
 
-About half of it is on the event loop, which was not profiled; the likely causes are stores into memory that is not in the cache, and 21 wake-ups a second for the probe. A manager, which records nothing, shows the fixed cost of a trace thread: 0.8 ms a second.
+A later build was profiled in that workload, on six reserved cores, for 24 s after 40 s of warm-up, with a sample of every thread each millisecond of CPU time:
+
+| share of the role's CPU time | workers | gateways | managers | all |
+| --- | --- | --- | --- | --- |
+| The trace thread | 2.0% | 1.8% | 2.0% | 1.9% |
+| Recording and polls, on the event loop | 0.9% | 0.8% | 0.9% | 0.8% |
+| The compilers, for any code | 14% | 11% | 27% | 15% |
+
+So the guess that half of the cost is on the event loop was wrong, at least for the recording itself. The profile cannot attribute the probe's 21 wake-ups a second, evicted cache lines or compilation, and the comparison with a build without tracing was not repeated.
+Reading the usage counters is 0.3% of all CPU time. In a run whose cores were overloaded, so that most cycles were late, following critical paths took 28% of the managers' CPU time.
 
 What could reach the aim, none of it built:
 
