@@ -26,7 +26,7 @@ import org.agrona.collections.Long2ObjectHashMap;
 final class CriticalPaths {
   private static final int MAX_SAMPLE_COUNT = 100;
   private static final int MIN_SAMPLE_COUNT = 5;
-  private static final long MAX_RETAINED_EVENTS = 2_000_000;
+  private static final long MAX_RETAINED_EVENTS = 8_000_000;
   private static final int MAX_LISTED_NODES = 5;
 
   /** The rows of the table. Those that {@link #isInLimit} remain if nothing ever waits. */
