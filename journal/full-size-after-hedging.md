@@ -211,3 +211,4 @@ The cut of north stopped all commands for 5 s, because the replicas in east were
 ## The second run at full size
 
 **Question.** Replicas and groups now leave slow machines, delayed inputs are decided apart, and changes cost only what they edit. How many cycles do the 20 regions and the connected graph still miss? And what do 0.1% packet loss, a power loss and a lost site cost at that size?
+The connected graph's misses then turned out to be long steps on workers with one core, during swaps. So one more run asks whether real-time scheduling on those workers removes them.
