@@ -208,7 +208,4 @@ The second build is the commit "Count steal time as a node's delay", without rea
 The aim for the last two rows is 0. In the second build, most misses of the cut of east fell into the 3.3 s in which the silent substations were still waited for: 40 ms and two rounds leave too little for the workers.
 The cut of north stopped all commands for 5 s, because the replicas in east were still copying 2 GiB after their own cut. `status` had called the region healthy, because it counted the old and the new host of one replica as two.
 
-## The second run at full size
-
-**Question.** Replicas and groups now leave slow machines, delayed inputs are decided apart, and changes cost only what they edit. How many cycles do the 20 regions and the connected graph still miss? And what do 0.1% packet loss, a power loss and a lost site cost at that size?
-The connected graph's misses then turned out to be long steps on workers with one core, during swaps. So one more run asks whether real-time scheduling on those workers removes them.
+[The next runs](full-size-with-relocation.md) have the remedies for these findings.
