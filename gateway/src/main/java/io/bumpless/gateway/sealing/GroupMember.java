@@ -109,7 +109,6 @@ final class GroupMember {
   void submitInput(String substation, long tick, Value payload) {
     InputSources.Source source = sources.recordContact(substation);
     if (source != null) {
-      source.recordInput(tick);
       for (int index = 0; index < source.streamIds.size(); index++) {
         collector.storeInput(tick, source.streamIds.getInt(index), payload);
       }
@@ -185,12 +184,7 @@ final class GroupMember {
 
   /** Repeats the messages whose loss would otherwise go unnoticed. */
   void sendHeartbeat() {
-    long nowNs = clock.getMonotonicNs();
-    long silenceTick = lateness.findSilenceTick(nowNs);
-    if (silenceTick > 0) {
-      sources.dropSourcesOfLostSite(silenceTick, starter.getNextTick());
-    }
-    sources.checkConnections(nowNs);
+    sources.checkConnections(clock.getMonotonicNs());
     sendProgress();
     recovery.requestStates();
     activation.announceOpenAttempt();

@@ -77,17 +77,6 @@ final class PeerLateness {
     }
   }
 
-  /** Returns the first tick that a silent member has not started, or 0 if none is silent. */
-  long findSilenceTick(long nowNs) {
-    long tick = 0;
-    for (String gateway : members.getCurrent().gateways()) {
-      if (!gateway.equals(members.getOwnName()) && isSilent(getPeer(gateway), nowNs)) {
-        tick = Math.max(tick, getPeer(gateway).endTick);
-      }
-    }
-    return tick;
-  }
-
   /** A silent member is always late, so that it leaves the fast quorum at once. */
   List<PeerTiming> listTimings(long nowNs) {
     List<PeerTiming> timings = new ArrayList<>(2);

@@ -91,19 +91,8 @@ class SealingLatencyTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
-  void substationThatIsLostWithAMemberIsAwaitedOnlyBriefly(int gatewayIndex) {
+  void substationThatPausesJustAsAMemberFailsIsStillAwaited(int gatewayIndex) {
     cluster.gateways.get(gatewayIndex).crash();
-    cluster.feed.setSentMask(WITHOUT_FIRST_MASK);
-    cluster.feed.setConnectedMask(WITHOUT_FIRST_MASK);
-    cluster.runForMs(300);
-    assertLatency(WITHOUT_FIRST_MASK, 2 * HOP_US);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void substationThatPausesByItselfIsAwaited(boolean isMemberDown) {
-    cluster.gateways.getFirst().setPaused(isMemberDown);
-    cluster.runForMs(200);
     cluster.feed.setSentMask(WITHOUT_FIRST_MASK);
     cluster.feed.setConnectedMask(WITHOUT_FIRST_MASK);
     long firstTick = cluster.getTick() + 2;
