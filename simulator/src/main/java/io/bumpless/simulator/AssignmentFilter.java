@@ -11,10 +11,9 @@ import io.bumpless.protocol.assignment.EntryKey;
 import io.bumpless.protocol.assignment.GatewayAssembler;
 import io.bumpless.protocol.assignment.WorkerAssembler;
 import io.bumpless.runtime.simulation.SimulatedNetwork;
-import java.util.ArrayDeque;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -26,10 +25,7 @@ import java.util.function.BooleanSupplier;
  * nothing, and must see the updates from the first network on.
  */
 final class AssignmentFilter implements SimulatedNetwork.Filter {
-  /** Two leaders can build on different assignments of one node. */
-  private static final int MAX_RETAINED_COUNT = 8;
-
-  private record Sent(long version, long digest, Map<EntryKey, AssignmentEntry> entries) {
+  private record Sent(long version, Map<EntryKey, AssignmentEntry> entries) {
     boolean isForWorker() {
       return entries.containsKey(EntryKey.Kind.WORKER_SETTINGS.createKey(0));
     }
@@ -40,7 +36,9 @@ final class AssignmentFilter implements SimulatedNetwork.Filter {
     }
   }
 
-  private final Map<String, Deque<Sent>> sentByNode = new TreeMap<>();
+  /** By digest. An update can build on any earlier one, which a node may have on an old disk. */
+  private final Map<String, Map<Long, Sent>> sentByNode = new TreeMap<>();
+
   private final BooleanSupplier isEnabled;
   private BiConsumer<String, Sent> workerObserver = (_, _) -> {};
   private BiConsumer<String, Sent> gatewayObserver = (_, _) -> {};
@@ -71,7 +69,7 @@ final class AssignmentFilter implements SimulatedNetwork.Filter {
     Map<String, WorkerAssignment> assignments = new TreeMap<>();
     sentByNode.forEach(
         (node, retained) ->
-            retained.stream()
+            retained.values().stream()
                 .filter(Sent::isForWorker)
                 .max(Comparator.comparingLong(Sent::version))
                 .ifPresent(
@@ -84,21 +82,16 @@ final class AssignmentFilter implements SimulatedNetwork.Filter {
     if (!(message instanceof AssignmentMessage.Update update)) {
       return true;
     }
-    Deque<Sent> retained = sentByNode.computeIfAbsent(receiver, _ -> new ArrayDeque<>());
-    Optional<Sent> base =
-        retained.stream().filter(sent -> sent.digest() == update.baseDigest()).findFirst();
+    Map<Long, Sent> retained = sentByNode.computeIfAbsent(receiver, _ -> new LinkedHashMap<>());
+    Optional<Sent> base = Optional.ofNullable(retained.get(update.baseDigest()));
     if (!update.isComplete() && base.isEmpty()) {
       return true;
     }
     Map<EntryKey, AssignmentEntry> entries =
         new HashMap<>(update.isComplete() ? Map.of() : base.orElseThrow().entries());
     AssignmentEdits.decode(update.edits()).applyTo(entries);
-    Sent sent = new Sent(update.version(), update.digest(), entries);
-    retained.removeIf(other -> other.digest() == sent.digest());
-    retained.addFirst(sent);
-    if (retained.size() > MAX_RETAINED_COUNT) {
-      retained.removeLast();
-    }
+    Sent sent = new Sent(update.version(), entries);
+    retained.merge(update.digest(), sent, (old, _) -> old.version() > sent.version() ? old : sent);
     if (isEnabled.getAsBoolean()) {
       (sent.isForWorker() ? workerObserver : gatewayObserver).accept(receiver, sent);
     }
