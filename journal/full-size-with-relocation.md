@@ -192,4 +192,7 @@ Every machine lost 0.1% of the packets that it sent.
 | East is cut off for about 14 s: the other sites | 1.1% during the cut; 957, or 0.8%, until east was back on time. The release missed about 95% |
 | East's own substations | All, for 20 s, so for about 6 s after the links had returned |
 
+That build stopped waiting for a lost site's substations after 0.3 s. The rule has since been removed, because it could refuse a timely input, so the other sites will miss more.
+Without it, they missed 62% for the first 3.3 s [on 37 machines](full-size-after-hedging.md#faults-on-37-machines).
+
 After its return, east's client exceeded two gateways' request limit three times. Power loss of every node was not repeated.

@@ -57,3 +57,12 @@ The commit "Describe sliced reconciliation and the commit rule" ran beside probe
 | 3 | Disk | 0.2% | 0 | 68 | 1; 0 |
 
 All three passed. So the stopped processes and the cluster's own writes do not stall the disk, and fsyncs cost the median cycle about 1 ms. The bursts did not recur on this quiet host, so their cause is not isolated: it may be the host, or something that the newer code has cured.
+
+The commit "Record the runs on 499 machines with relocation" then ran twice with the same probes, none of which took 25 ms:
+
+| run | steal | missed | in the worst change | p99.9, ms |
+| --- | --- | --- | --- | --- |
+| Seed 2, with twice the stalled time | 2.4% | 72, or 0.08% | 12 | 89 |
+| Seed 1, one connected graph | 1.4% | 0 | 0 | 75 |
+
+The first misses its aims of 0.05% and 85 ms. Both of its bursts began with a frame that took 98 or 149 ms from one worker to another.
