@@ -197,8 +197,10 @@ class CycleTimingTest {
     startChain(3);
     getNode("worker-0").setStepTimeFactor(4);
 
-    // By then, the window of ten seconds has only slow steps.
-    fixture.runSeconds(13);
+    fixture.runSeconds(9);
+    assertThat(listSlowNodes()).containsExactly("worker-0");
+    // After this, the window of ten seconds has only slow steps.
+    fixture.runSeconds(4);
 
     assertThat(listSlowNodes()).containsExactly("worker-0");
     assertThat(fetchLatency().nodes().getFirst().taskUs()).isGreaterThan(5 * STEP_US / 2);

@@ -93,6 +93,18 @@ class SealingLatencyTest {
   @ValueSource(ints = {0, 1, 2})
   void substationThatPausesJustAsAMemberFailsIsStillAwaited(int gatewayIndex) {
     cluster.gateways.get(gatewayIndex).crash();
+    assertPausedSubstationIsAwaited();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void substationThatPausesByItselfIsAwaited(boolean isMemberDown) {
+    cluster.gateways.getFirst().setPaused(isMemberDown);
+    cluster.runForMs(200);
+    assertPausedSubstationIsAwaited();
+  }
+
+  private void assertPausedSubstationIsAwaited() {
     cluster.feed.setSentMask(WITHOUT_FIRST_MASK);
     cluster.feed.setConnectedMask(WITHOUT_FIRST_MASK);
     long firstTick = cluster.getTick() + 2;
