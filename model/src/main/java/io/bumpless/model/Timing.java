@@ -5,8 +5,12 @@ package io.bumpless.model;
  *
  * @param deadlineUs limit from the start of a tick to the command's arrival at the substation
  * @param inputWaitUs time after the start of a tick from which an input may be refused
+ * @param recoveryTimeS limit from the restart of all nodes until cycles are on time again; 0 stands
+ *     for the default
  */
-public record Timing(int rateHz, long deadlineUs, long inputWaitUs) {
+public record Timing(int rateHz, long deadlineUs, long inputWaitUs, @Since(4) int recoveryTimeS) {
+  public static final int DEFAULT_RECOVERY_TIME_S = 20;
+
   /** Stands in before the first network. No valid network has it. */
   public static final Timing NONE = new Timing(1, 0, 0);
 
@@ -18,6 +22,14 @@ public record Timing(int rateHz, long deadlineUs, long inputWaitUs) {
   public static final long MAX_COMMAND_HOLD_US = 2_000;
 
   private static final int MIN_HOLDS_PER_DEADLINE = 50;
+
+  public Timing {
+    recoveryTimeS = recoveryTimeS == 0 ? DEFAULT_RECOVERY_TIME_S : recoveryTimeS;
+  }
+
+  public Timing(int rateHz, long deadlineUs, long inputWaitUs) {
+    this(rateHz, deadlineUs, inputWaitUs, DEFAULT_RECOVERY_TIME_S);
+  }
 
   /** Returns the tick that contains {@code unixUs}. */
   public long getTickAt(long unixUs) {

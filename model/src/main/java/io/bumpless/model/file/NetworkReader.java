@@ -27,7 +27,7 @@ final class NetworkReader {
   private static final double MICROSECONDS_PER_MILLISECOND = 1000;
 
   private static final List<String> SETTING_KEYS =
-      List.of("rate_hz", "deadline_ms", "input_wait_ms", "replicas");
+      List.of("rate_hz", "deadline_ms", "input_wait_ms", "recovery_time_s", "replicas");
 
   private final List<Document> documents;
   private final Map<Path, String> hashesByPath = new HashMap<>();
@@ -49,7 +49,9 @@ final class NetworkReader {
         new Timing(
             root.get("rate_hz").getInt(1, NetworkLimits.MAX_RATE_HZ),
             readDurationUs(root.get("deadline_ms"), 1),
-            readDurationUs(root.get("input_wait_ms"), 0));
+            readDurationUs(root.get("input_wait_ms"), 0),
+            root.get("recovery_time_s")
+                .getInt(1, NetworkLimits.MAX_RECOVERY_TIME_S, Timing.DEFAULT_RECOVERY_TIME_S));
     int replicas = root.get("replicas").getInt(1, NetworkLimits.MAX_REPLICAS, DEFAULT_REPLICAS);
     List<Entry> substations = readRequiredList(root, "substations");
     List<Entry> components = readRequiredList(root, "components");

@@ -4,6 +4,7 @@ import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
 import io.bumpless.model.SubstationSpec;
+import io.bumpless.model.Timing;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -64,6 +65,11 @@ public final class NetworkWriter {
     fields.put("rate_hz", network.timing().rateHz());
     fields.put("deadline_ms", network.timing().deadlineUs() / 1000.0);
     fields.put("input_wait_ms", network.timing().inputWaitUs() / 1000.0);
+    putUnlessDefault(
+        fields,
+        "recovery_time_s",
+        network.timing().recoveryTimeS(),
+        Timing.DEFAULT_RECOVERY_TIME_S);
     fields.put(
         "substations",
         network.substations().stream().map(NetworkWriter::convertSubstation).toList());

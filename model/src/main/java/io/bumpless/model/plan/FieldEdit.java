@@ -94,6 +94,7 @@ public record FieldEdit(
     fields.put("rate_hz", Integer.toString(timing.rateHz()));
     fields.put("deadline_ms", formatMilliseconds(timing.deadlineUs()));
     fields.put("input_wait_ms", formatMilliseconds(timing.inputWaitUs()));
+    fields.put("recovery_time_s", Integer.toString(timing.recoveryTimeS()));
     return fields;
   }
 

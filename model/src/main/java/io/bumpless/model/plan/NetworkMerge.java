@@ -87,7 +87,8 @@ public final class NetworkMerge {
         new Timing(
             timing.mergeField(Timing::rateHz),
             timing.mergeField(Timing::deadlineUs),
-            timing.mergeField(Timing::inputWaitUs)),
+            timing.mergeField(Timing::inputWaitUs),
+            timing.mergeField(Timing::recoveryTimeS)),
         substations,
         components);
   }

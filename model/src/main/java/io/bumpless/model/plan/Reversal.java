@@ -53,7 +53,8 @@ record Reversal<T>(T before, T after, T current) {
     return new Timing(
         timing.chooseSource(Timing::rateHz).rateHz(),
         timing.chooseSource(Timing::deadlineUs).deadlineUs(),
-        timing.chooseSource(Timing::inputWaitUs).inputWaitUs());
+        timing.chooseSource(Timing::inputWaitUs).inputWaitUs(),
+        timing.chooseSource(Timing::recoveryTimeS).recoveryTimeS());
   }
 
   private static List<String> revertInputs(Reversal<List<String>> inputs) {

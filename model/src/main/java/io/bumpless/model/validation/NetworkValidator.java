@@ -88,6 +88,7 @@ public final class NetworkValidator {
 
   private void checkTiming(Timing timing) {
     checkRange("rate_hz", timing.rateHz(), NetworkLimits.MAX_RATE_HZ);
+    checkRange("recovery_time_s", timing.recoveryTimeS(), NetworkLimits.MAX_RECOVERY_TIME_S);
     if (timing.inputWaitUs() < 0) {
       addError("input_wait_ms", "must not be negative");
     }

@@ -50,7 +50,7 @@ class NetworkWriterTest {
             true);
     Network network =
         new Network(
-            new Timing(60, 50_000, 16_667),
+            new Timing(60, 50_000, 16_667, 45),
             List.of(new SubstationSpec("s", "a", text), new SubstationSpec("t", "a", null)),
             List.of(new ComponentSpec(definition, 1, List.of("worker-0"))));
 

@@ -28,6 +28,18 @@ class NetworkMergeTest {
   }
 
   @Test
+  void editOfTheRecoveryTimeKeepsAConcurrentEditOfTheDeadline() {
+    NetworkDiff edits =
+        NetworkDiff.compute(
+            EMPTY, new Network(new Timing(20, 100_000, 40_000, 45), List.of(), List.of()));
+    Network running = new Network(new Timing(20, 90_000, 40_000), List.of(), List.of());
+
+    assertThat(NetworkMerge.findConflicts(edits, running)).isEmpty();
+    assertThat(NetworkMerge.applyEdits(edits, running).timing())
+        .isEqualTo(new Timing(20, 90_000, 40_000, 45));
+  }
+
+  @Test
   void editsThatAreInEffectDoNotConflict() {
     List<Network> networks = List.of(EMPTY, BASE, createNetwork("2", Map.of()));
     for (Network base : networks) {

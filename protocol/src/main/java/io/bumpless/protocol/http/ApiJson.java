@@ -41,6 +41,7 @@ public final class ApiJson {
           "restoreState",
           "importedStates",
           "saveState",
+          "recoveryTimeS",
           "semanticsVersion",
           "sourceSha256");
 

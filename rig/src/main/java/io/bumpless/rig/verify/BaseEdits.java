@@ -70,7 +70,8 @@ record BaseEdits(Network base, Network edited) {
     return new Timing(
         timing.mergeField(Timing::rateHz),
         timing.mergeField(Timing::deadlineUs),
-        timing.mergeField(Timing::inputWaitUs));
+        timing.mergeField(Timing::inputWaitUs),
+        timing.mergeField(Timing::recoveryTimeS));
   }
 
   private static SubstationSpec mergeSubstation(Versions<SubstationSpec> substation) {
