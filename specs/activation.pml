@@ -3,6 +3,9 @@
  * justifies, and advances at its own pace. Every group must release a tick with the same epoch, and
  * a group in doubt must be able to learn the outcome once the deciding group has sealed it.
  *
+ * An attempt names one epoch, and lists the earlier ones that were not applied at its commit. Its go
+ * activates them all at one tick, which only independent changes may share.
+ *
  * Every scope has all groups. A record is one tick, or a range of empty ticks without activation entries.
  *
  * A sent message stays deliverable, which covers loss, delay, duplication and reordering. A set of
@@ -17,7 +20,7 @@
 #define EPOCHS 2
 #define DECISION_LEAD 2
 
-#define DECIDER(e) ((e) % GROUPS)
+#define DECIDER(e) (first_listed[e] % GROUPS)
 #define CONTAINS(mask, tick) (((mask) >> (tick)) & 1)
 #define this groups[g]
 
@@ -41,12 +44,37 @@ typedef Messages {
 Group groups[GROUPS];
 Messages sent[EPOCHS + 1];
 byte committed = 1;
+byte applied;
+byte first_listed[EPOCHS + 1] = 1; /* an attempt for an epoch lists those from this one on */
+bool is_independent[EPOCHS + 1];   /* of the change before it */
 byte released_epochs[TICKS]; /* 1 + the epoch with which a group has released the tick, or 0 */
 hidden byte group_id, epoch, tick, vote_count;
 
+#ifdef BUG_ATTEMPT_OMITS_EARLIER_EPOCHS
+#define IS_LISTED(e) (e == this.open_epoch)
+#else
+#define IS_LISTED(e) (e >= first_listed[this.open_epoch] && e <= this.open_epoch)
+#endif
+#ifdef BUG_GO_REPEATS_AN_ACTIVATED_EPOCH
+#define IS_NEW(e) true
+#else
+#define IS_NEW(e) (e > this.newest)
+#endif
+
+/* ActivationRules.applyOutcome. */
 inline apply_outcome(is_go) {
   if
-  :: is_go -> this.newest = this.open_epoch; this.activations[this.newest] = this.open_tick
+  :: is_go ->
+     for (epoch : 1 .. this.open_epoch) {
+       if
+       :: IS_LISTED(epoch) && IS_NEW(epoch) ->
+          assert(this.activations[epoch] == 0);
+          this.activations[epoch] = this.open_tick
+       :: else
+       fi;
+       assert(this.activations[epoch] >= this.activations[epoch - 1] + !is_independent[epoch])
+     }
+     this.newest = this.open_epoch
   :: else
   fi;
   this.open_epoch = 0;
@@ -94,26 +122,33 @@ inline seal_outcome() {
 #define MAY_JOIN(e) \
   (this.open_epoch == 0 && e > this.newest && this.end_tick >= this.activations[this.newest])
 
-/* ActivationParticipant.proposeAttempt and ActivationRules.canJoin. */
-inline seal_attempt() {
+inline open_attempt(e) {
   if
-  :: MAY_JOIN(committed) && DECIDER(committed) == g ->
+  :: DECIDER(e) == g ->
      if
      :: this.open_tick = this.end_tick + 3
      :: this.open_tick = this.end_tick + 4
      fi;
-     this.open_epoch = committed;
-     sent[committed].requests = sent[committed].requests | (1 << this.open_tick)
-  :: MAY_JOIN(committed) && DECIDER(committed) != g ->
+     this.open_epoch = e;
+     sent[e].requests = sent[e].requests | (1 << this.open_tick)
+  :: else ->
      this.open_tick = FIRST_JOINABLE_TICK;
      do
-     :: (sent[committed].requests >> this.open_tick) != 0 -> this.open_tick++
-     :: CONTAINS(sent[committed].requests, this.open_tick) ->
-        this.open_epoch = committed;
-        sent[committed].votes[g] = sent[committed].votes[g] | (1 << this.open_tick);
+     :: (sent[e].requests >> this.open_tick) != 0 -> this.open_tick++
+     :: CONTAINS(sent[e].requests, this.open_tick) ->
+        this.open_epoch = e;
+        sent[e].votes[g] = sent[e].votes[g] | (1 << this.open_tick);
         break
      :: else -> this.open_tick = 0; break
      od
+  fi
+}
+
+/* ActivationParticipant.proposeAttempt and ActivationRules.canJoin. A request may be outdated. */
+inline seal_attempt() {
+  if
+  :: MAY_JOIN(committed) -> open_attempt(committed)
+  :: MAY_JOIN(committed - 1) -> open_attempt(committed - 1)
   :: skip
   fi
 }
@@ -134,7 +169,7 @@ inline send_outcomes() {
       :: DECIDER(epoch) == g && CONTAINS(sent[epoch].requests, tick) &&
          (this.newest == epoch || (this.newest < epoch && HAS_ENDED(tick))) ->
          if
-         :: this.activations[epoch] == tick -> sent[epoch].go = sent[epoch].go | (1 << tick)
+         :: this.newest == epoch && this.activations[epoch] == tick -> sent[epoch].go = sent[epoch].go | (1 << tick)
          :: else -> sent[epoch].no_go = sent[epoch].no_go | (1 << tick)
          fi
       :: else
@@ -184,10 +219,28 @@ inline expire_attempt() {
   fi
 }
 
+#ifdef BUG_CUT_PRECEDES_ONLY_THE_NEWEST_EPOCH
+#define REPORTED_EPOCH this.newest
+#else
+#define REPORTED_EPOCH (applied + 1)
+#endif
+
+/* CutPlanner.findLastAppliedTick: no tick of a cut has an epoch that the managers' log lacks. */
+inline check_cut() {
+  tick = this.released_end_tick;
+  if
+  :: this.newest > applied && this.activations[REPORTED_EPOCH] < tick ->
+     tick = this.activations[REPORTED_EPOCH]
+  :: else
+  fi;
+  assert(tick == 0 || released_epochs[tick - 1] <= 1 + applied)
+}
+
 inline finish_record() {
   this.is_after_range = IS_DECIDING && this.end_tick + DECISION_LEAD > this.open_tick;
   send_outcomes();
   release_ticks();
+  check_cut();
   check_outcomes_are_available();
   skip
 }
@@ -224,15 +277,39 @@ end:
   od
 }
 
-/* Commits the next epoch once every group has sealed the go of the previous one. */
+#ifdef BUG_BATCH_OF_DEPENDENT_CHANGES
+#define MAY_OVERLAP true
+#else
+#define MAY_OVERLAP is_independent[committed + 1]
+#endif
+
+/* Commits a dependent change only once the previous one is applied. */
 active proctype manager() {
-  byte g;
   do
   :: committed < EPOCHS ->
-     for (g : 0 .. GROUPS - 1) {
-end:   this.newest == committed
+     atomic {
+       if
+       :: is_independent[committed + 1] = true
+       :: skip
+       fi;
+end:   applied == committed || MAY_OVERLAP;
+       committed++;
+       first_listed[committed] = applied + 1
      }
-     committed++
+  :: else -> break
+  od
+}
+
+/* ActivationDriver: applies the epochs in order, each once every group has sealed its go. */
+active proctype driver() {
+  byte g;
+  do
+  :: applied < EPOCHS ->
+     for (g : 0 .. GROUPS - 1) {
+end:   this.newest > applied;
+       assert(this.activations[applied + 1] == groups[0].activations[applied + 1])
+     }
+     applied++
   :: else -> break
   od
 }

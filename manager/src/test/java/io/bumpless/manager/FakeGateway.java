@@ -14,6 +14,7 @@ import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Role;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** A gateway that seals every tick on time. All gateways share the activation decisions. */
 final class FakeGateway implements Role {
@@ -61,6 +62,9 @@ final class FakeGateway implements Role {
       }
       case GatewayCommand.Activate request when activates -> {
         long tick = Math.max(request.minimumTick(), getTick() + ACTIVATION_LEAD_TICKS);
+        request
+            .earlierEpochs()
+            .forEach(epoch -> decisions.putIfAbsent(epoch, new Epoch(epoch, tick)));
         decisions.putIfAbsent(request.epoch(), new Epoch(request.epoch(), tick));
       }
       case GatewayCommand.Poll poll -> {
@@ -89,16 +93,18 @@ final class FakeGateway implements Role {
   }
 
   private GatewayReport.GroupStatus createStatus(GroupPlan group) {
-    Epoch epoch = new Epoch(0, 0);
-    for (GatewayAssignment.GroupRevision revision : group.revisions()) {
-      epoch = decisions.getOrDefault(revision.epoch().number(), epoch);
-    }
+    List<Epoch> unappliedEpochs =
+        group.revisions().stream()
+            .map(GatewayAssignment.GroupRevision::epoch)
+            .filter(epoch -> epoch.activationTick() == Epoch.NOT_ACTIVATED)
+            .flatMap(epoch -> Stream.ofNullable(decisions.get(epoch.number())))
+            .toList();
     return new GatewayReport.GroupStatus(
         group.groupId(),
         isVoter,
         group.targetMembership().version(),
         getTick(),
-        epoch,
+        unappliedEpochs,
         Math.min(maxResultTick, getTick() - 1),
         GatewayReport.Refusal.NONE,
         List.of(),

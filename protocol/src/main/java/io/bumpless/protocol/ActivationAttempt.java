@@ -1,7 +1,15 @@
 package io.bumpless.protocol;
 
-/** One attempt to switch the groups of {@code scopeGroupIds} to an epoch at its activation tick. */
-public record ActivationAttempt(Epoch epoch, int decidingGroupId, int[] scopeGroupIds) {
+import io.bumpless.model.Since;
+import java.util.List;
+
+/**
+ * One attempt to switch the groups of {@code scopeGroupIds} to an epoch at its activation tick.
+ *
+ * @param earlierEpochs the numbers of lower epochs that activate at the same tick, ascending
+ */
+public record ActivationAttempt(
+    Epoch epoch, int decidingGroupId, int[] scopeGroupIds, @Since(3) List<Long> earlierEpochs) {
 
   /** The deciding group's go or no-go for the attempt that proposed {@code epoch}. */
   public record Outcome(Epoch epoch, boolean isGo) {}

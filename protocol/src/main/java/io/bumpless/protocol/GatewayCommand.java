@@ -1,5 +1,7 @@
 package io.bumpless.protocol;
 
+import java.util.List;
+
 /** From a manager to a gateway. */
 public sealed interface GatewayCommand extends Message {
 
@@ -20,10 +22,17 @@ public sealed interface GatewayCommand extends Message {
    * Asks the deciding group for an attempt to activate a committed epoch. The manager repeats it
    * until the epoch is applied; it has no effect during an attempt or after a go.
    *
+   * @param earlierEpochs the lower committed epochs of the same groups that are not applied,
+   *     ascending. Those that have no go yet activate at the same tick
    * @param scopeGroupIds the groups that switch, the deciding group included
    * @param minimumTick the earliest activation tick, after that of the previous epoch
    */
-  record Activate(long epoch, int decidingGroupId, int[] scopeGroupIds, long minimumTick)
+  record Activate(
+      long epoch,
+      List<Long> earlierEpochs,
+      int decidingGroupId,
+      int[] scopeGroupIds,
+      long minimumTick)
       implements GatewayCommand {}
 
   /** An operator vouches that the process {@code incarnation} has started on a current disk. */

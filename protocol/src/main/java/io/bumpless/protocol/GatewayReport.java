@@ -38,7 +38,8 @@ public sealed interface GatewayReport extends Message {
    * @param membershipVersion the version of the members whose first tick this gateway has reached,
    *     with all earlier records fsynced
    * @param sealedTick every tick up to this one is decided
-   * @param epoch the newest epoch for which the group has sealed a go; number 0 if none
+   * @param unappliedEpochs those with a sealed go whose activation tick the assignment lacks,
+   *     ascending
    * @param resultTick the results of every tick up to this one are fsynced in this gateway's result
    *     log
    * @param laggingMembers those whose votes have recently reached this gateway too late for a cycle
@@ -49,7 +50,7 @@ public sealed interface GatewayReport extends Message {
       boolean isVoter,
       long membershipVersion,
       long sealedTick,
-      Epoch epoch,
+      List<Epoch> unappliedEpochs,
       long resultTick,
       Refusal refusal,
       List<String> laggingMembers,

@@ -67,6 +67,9 @@ public sealed interface SubstationReply extends Message {
       int groupId, long firstTick, List<ResultBlock> results, List<StoredRecord> records)
       implements SubstationReply {}
 
+  /** An {@link ActivationAttempt}, in the released form of this protocol. */
+  record StoredAttempt(Epoch epoch, int decidingGroupId, int[] scopeGroupIds) {}
+
   /** A {@link SealRecord} of exactly one tick. */
   record StoredRecord(
       long tick,
@@ -74,20 +77,25 @@ public sealed interface SubstationReply extends Message {
       int[] endOffsets,
       byte[] payloads,
       ActivationAttempt.@Nullable Outcome outcome,
-      @Nullable ActivationAttempt attempt) {
+      @Nullable StoredAttempt attempt) {
     public static StoredRecord of(SealRecord sealed, long tick) {
+      ActivationAttempt attempt = sealed.attempt();
       return new StoredRecord(
           tick,
           sealed.streamIds(),
           sealed.endOffsets(),
           sealed.payloads(),
           sealed.outcome(),
-          sealed.attempt());
+          attempt == null
+              ? null
+              : new StoredAttempt(
+                  attempt.epoch(), attempt.decidingGroupId(), attempt.scopeGroupIds()));
     }
 
+    /** Returns a record with the inputs only. */
     public SealRecord toSealRecord() {
       return new SealRecord(
-          tick, streamIds, endOffsets, payloads, outcome, attempt, 0, null, SealRecord.Part.WHOLE);
+          tick, streamIds, endOffsets, payloads, null, null, 0, null, SealRecord.Part.WHOLE);
     }
   }
 }

@@ -102,7 +102,7 @@ final class ScriptedEdge implements Role {
     builder.addValue(input, 0, 0);
     inputs.appendFrame(builder.getFrame());
     Frame epochFrame = new Frame();
-    ActivationFrames.writeEpoch(tick, epoch, epochFrame);
+    ActivationFrames.writeEpochs(tick, List.of(epoch), epochFrame);
     epochs.appendFrame(epochFrame);
     publications.forEach(Publication::sendFrames);
   }

@@ -136,7 +136,8 @@ final class ActivationParticipant {
       }
       Epoch epoch =
           new Epoch(request.epoch(), Math.max(tick + lagTicks + leadTicks, request.minimumTick()));
-      attempt = new ActivationAttempt(epoch, groupId, request.scopeGroupIds());
+      attempt =
+          new ActivationAttempt(epoch, groupId, request.scopeGroupIds(), request.earlierEpochs());
     }
     return attempt != null && ActivationRules.canJoin(state, attempt.epoch(), tick)
         ? attempt

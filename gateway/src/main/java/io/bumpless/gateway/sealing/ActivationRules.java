@@ -1,9 +1,13 @@
 package io.bumpless.gateway.sealing;
 
+import static java.util.Objects.requireNonNull;
+
 import io.bumpless.protocol.ActivationAttempt;
 import io.bumpless.protocol.ActivationState;
 import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.SealRecord;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,9 +32,7 @@ final class ActivationRules {
     ActivationState state =
         expireAttempt(applyOutcome(before, sealed.outcome()), groupId, sealed.tick() - 1);
     if (sealed.attempt() != null && canJoin(state, sealed.attempt().epoch(), sealed.tick())) {
-      state =
-          new ActivationState(
-              state.previous(), state.newest(), sealed.attempt(), state.noGoCount());
+      state = state.withAttempt(sealed.attempt(), state.noGoCount());
     }
     return expireAttempt(state, groupId, sealed.tick());
   }
@@ -51,9 +53,17 @@ final class ActivationRules {
     if (outcome == null || !isOpen(state, outcome.epoch())) {
       return state;
     }
-    return outcome.isGo()
-        ? new ActivationState(state.newest(), outcome.epoch(), null, 0)
-        : new ActivationState(state.previous(), state.newest(), null, state.noGoCount() + 1);
+    if (!outcome.isGo()) {
+      return state.withAttempt(null, state.noGoCount() + 1);
+    }
+    List<Epoch> earlierEpochs = new ArrayList<>(state.earlierEpochs());
+    earlierEpochs.removeIf(epoch -> epoch.activationTick() < state.newest().activationTick());
+    for (long number : requireNonNull(state.openAttempt()).earlierEpochs()) {
+      if (number > state.newest().number()) {
+        earlierEpochs.add(new Epoch(number, outcome.epoch().activationTick()));
+      }
+    }
+    return new ActivationState(state.newest(), outcome.epoch(), null, 0, earlierEpochs);
   }
 
   static boolean canJoin(ActivationState state, Epoch epoch, long tick) {

@@ -47,7 +47,7 @@ final class DecidedLog {
    */
   private final NavigableMap<Long, ActivationState> states = new TreeMap<>();
 
-  /** The epochs with a go, ascending, from the one in force at the first tick. */
+  /** The epochs with a go, ascending, from those of the activation in force at the first tick. */
   private final List<Epoch> epochs = new ArrayList<>();
 
   private final GroupConfigurations configurations;
@@ -134,11 +134,19 @@ final class DecidedLog {
 
   /** Returns the epoch of {@code tick}, by the records decided so far. Number 0 means none. */
   Epoch getEpochAt(long tick) {
-    int index = epochs.size() - 1;
-    while (index > 0 && epochs.get(index).activationTick() > tick) {
-      index--;
-    }
-    return epochs.get(index);
+    return epochs.get(Math.max(0, findEpochIndex(tick)));
+  }
+
+  /** Returns a view of the epochs that have activated together with that of {@code tick}. */
+  List<Epoch> listEpochsAt(long tick) {
+    long activationTick = getEpochAt(tick).activationTick();
+    return epochs.subList(
+        findEpochIndex(activationTick - 1) + 1, findEpochIndex(activationTick) + 1);
+  }
+
+  /** Returns the epochs with a go whose number is above {@code epochNumber}, ascending. */
+  List<Epoch> listEpochsAfter(long epochNumber) {
+    return epochs.stream().filter(epoch -> epoch.number() > epochNumber).toList();
   }
 
   /**
@@ -240,9 +248,7 @@ final class DecidedLog {
     states.put(firstTick, requireNonNull(states.floorEntry(firstTick)).getValue());
     states.headMap(firstTick).clear();
     configurations.discardBefore(firstTick);
-    while (epochs.size() > 1 && epochs.get(1).activationTick() <= firstTick) {
-      epochs.removeFirst();
-    }
+    epochs.subList(0, findEpochIndex(getEpochAt(firstTick).activationTick() - 1) + 1).clear();
     loadedRecords.keySet().removeIf(loadedTick -> loadedTick < firstTick);
     loadedBytes = loadedRecords.values().stream().mapToLong(RecordIndex::estimateBytes).sum();
     return Math.min(logBase(), records.findOldestPosition());
@@ -302,7 +308,7 @@ final class DecidedLog {
     state = ActivationRules.applyRecord(state, groupId, sealed);
     states.put(getEndTick(), state);
     if (state.newest().number() > epochs.getLast().number()) {
-      epochs.add(state.newest());
+      epochs.addAll(state.listEpochsAfter(epochs.getLast().number()));
     }
   }
 
@@ -313,8 +319,16 @@ final class DecidedLog {
     states.clear();
     states.put(tick, state);
     epochs.clear();
-    epochs.add(state.previous());
-    epochs.add(state.newest());
+    epochs.addAll(state.listEpochsAfter(-1));
+  }
+
+  /** Returns the index of the last epoch that has activated by {@code tick}, or -1. */
+  private int findEpochIndex(long tick) {
+    int index = epochs.size() - 1;
+    while (index >= 0 && epochs.get(index).activationTick() > tick) {
+      index--;
+    }
+    return index;
   }
 
   private void startLoad(int index) {

@@ -177,7 +177,7 @@ public final class GroupSealer implements Sealer {
         group.isVoter(),
         group.getDurableMembershipVersion(),
         decided.getEndTick() - 1,
-        decided.getState().newest(),
+        group.getTimeline().listUnappliedEpochs(),
         resultTick,
         group.getRefusal(),
         group.listLaggingMembers(),

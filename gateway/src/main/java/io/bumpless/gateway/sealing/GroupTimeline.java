@@ -49,6 +49,16 @@ final class GroupTimeline {
         : List.of(decided.getEpochAt(tick), open.epoch());
   }
 
+  /** Returns the epochs with a go whose activation tick the plan does not have yet. */
+  List<Epoch> listUnappliedEpochs() {
+    for (GroupRevision revision : plan.revisions().reversed()) {
+      if (revision.epoch().activationTick() != Epoch.NOT_ACTIVATED) {
+        return decided.listEpochsAfter(revision.epoch().number());
+      }
+    }
+    return decided.listEpochsAfter(0);
+  }
+
   /** Returns the timing of the next undecided tick. */
   Timing getTiming() {
     return getTiming(decided.getEndTick());

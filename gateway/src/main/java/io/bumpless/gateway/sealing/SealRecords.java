@@ -22,7 +22,8 @@ final class SealRecords {
   private static final BinaryOperator<ActivationAttempt> LATER_ATTEMPT =
       BinaryOperator.maxBy(
           Comparator.<ActivationAttempt>comparingLong(attempt -> attempt.epoch().number())
-              .thenComparingLong(attempt -> attempt.epoch().activationTick()));
+              .thenComparingLong(attempt -> attempt.epoch().activationTick())
+              .thenComparingInt(attempt -> attempt.earlierEpochs().size()));
 
   private static final BinaryOperator<Membership> LATER_MEMBERSHIP =
       BinaryOperator.maxBy(Comparator.comparingLong(Membership::version));

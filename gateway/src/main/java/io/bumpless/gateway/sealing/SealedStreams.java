@@ -109,7 +109,7 @@ final class SealedStreams {
 
     @Override
     public boolean readFrame(long tick, Frame target) {
-      ActivationFrames.writeEpoch(tick, decided.getEpochAt(tick), target);
+      ActivationFrames.writeEpochs(tick, decided.listEpochsAt(tick), target);
       return tick >= getFirstTick() && tick < getEndTick();
     }
   }

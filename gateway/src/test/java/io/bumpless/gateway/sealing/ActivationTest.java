@@ -8,6 +8,9 @@ import io.bumpless.protocol.ActivationState;
 import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.SealRecord;
 import io.bumpless.runtime.simulation.SimulatedNode;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -34,13 +37,47 @@ class ActivationTest {
   }
 
   @Test
+  void tenEpochsASecondActivateWithinTwoLeads() {
+    SealingCluster cluster = new SealingCluster(1, 3, 3);
+    cluster.runForMs(2000);
+    long firstTick = cluster.getTick();
+    Map<Long, Long> commitTicksByEpoch = new TreeMap<>();
+    for (long epoch = 2; epoch < 102; epoch++) {
+      commitTicksByEpoch.put(epoch, cluster.getTick());
+      cluster.manager.commitEpoch();
+      cluster.runForMs(100);
+    }
+    cluster.waitUntilApplied();
+
+    Map<Long, Long> activationTicks = cluster.manager.getActivationTicksByEpoch();
+    assertThat(activationTicks.values().stream().toList()).isSorted();
+    commitTicksByEpoch.forEach(
+        (epoch, tick) -> assertThat(activationTicks.get(epoch)).isBetween(tick + 1, tick + 10));
+    assertThat(cluster.getCount(SealingCounters.Event.NO_GO)).isZero();
+    cluster.assertReleasedSince(firstTick, InputFeed.ALL_PRESENT_MASK, 5_000);
+  }
+
+  @Test
+  void goActivatesOnlyTheListedEpochsThatHaveNoTickYet() {
+    Epoch second = new Epoch(2, 105);
+    Epoch fifth = new Epoch(5, 110);
+
+    ActivationState state =
+        replayRecords(
+            createAttempt(100, second, 1L),
+            createGo(101, second),
+            createAttempt(105, fifth, 1L, 2L, 4L),
+            createGo(106, fifth));
+
+    assertThat(state.listEpochsAfter(0))
+        .containsExactly(new Epoch(1, 105), second, new Epoch(4, 110), fifth);
+  }
+
+  @Test
   void storedGoAfterARangeStillActivates() {
     ActivationState state =
         replayRecords(
-            createAttempt(100, EPOCH),
-            SealRecord.createEmpty(101, 120),
-            SealRecord.createEmpty(120, 121)
-                .withEntries(new ActivationAttempt.Outcome(EPOCH, true), null, null));
+            createAttempt(100, EPOCH), SealRecord.createEmpty(101, 120), createGo(120, EPOCH));
 
     assertThat(state.newest()).isEqualTo(EPOCH);
   }
@@ -79,9 +116,15 @@ class ActivationTest {
     assertThat(cluster.manager.getAppliedEpoch().activationTick()).isGreaterThan(commitTick);
   }
 
-  private static SealRecord createAttempt(long tick, Epoch epoch) {
+  private static SealRecord createAttempt(long tick, Epoch epoch, Long... earlierEpochs) {
     return SealRecord.createEmpty(tick, tick + 1)
-        .withEntries(null, new ActivationAttempt(epoch, 0, new int[] {0}), null);
+        .withEntries(
+            null, new ActivationAttempt(epoch, 0, new int[] {0}, List.of(earlierEpochs)), null);
+  }
+
+  private static SealRecord createGo(long tick, Epoch epoch) {
+    return SealRecord.createEmpty(tick, tick + 1)
+        .withEntries(new ActivationAttempt.Outcome(epoch, true), null, null);
   }
 
   private static ActivationState replayRecords(SealRecord... records) {

@@ -147,12 +147,10 @@ final class RandomFaults {
   }
 
   private void startChange() {
-    if (cluster.manager.isApplied()) {
-      if (random.nextInt(4) == 0) {
-        cluster.manager.addGroup();
-      }
-      cluster.manager.commitEpoch();
+    if (cluster.manager.isApplied() && random.nextInt(4) == 0) {
+      cluster.manager.addGroup();
     }
+    cluster.manager.commitEpoch();
   }
 
   /** Any gateways become the members, also while an earlier change is unfinished. */

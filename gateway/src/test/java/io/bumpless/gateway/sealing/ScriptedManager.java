@@ -1,5 +1,7 @@
 package io.bumpless.gateway.sealing;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.bumpless.model.Timing;
 import io.bumpless.protocol.AssignmentMessage;
 import io.bumpless.protocol.Epoch;
@@ -57,6 +59,8 @@ final class ScriptedManager implements Role {
   private final Map<String, GatewayReport.Status> statuses = new TreeMap<>();
   private Epoch appliedEpoch = new Epoch(0, 0);
   private LongPredicate hasLinks = _ -> false;
+  private final Map<Long, Long> activationTicksByEpoch = new TreeMap<>();
+  private int decidingIndex;
   private long committedEpoch;
   private long preparedEpoch;
   private long version;
@@ -79,6 +83,10 @@ final class ScriptedManager implements Role {
 
   Epoch getAppliedEpoch() {
     return appliedEpoch;
+  }
+
+  Map<Long, Long> getActivationTicksByEpoch() {
+    return activationTicksByEpoch;
   }
 
   boolean isApplied() {
@@ -123,13 +131,17 @@ final class ScriptedManager implements Role {
     version++;
   }
 
+  /** Commits an epoch. It may activate together with those that are not applied yet. */
   void commitEpoch() {
+    if (isApplied()) {
+      decidingIndex = (int) ((committedEpoch + 1) % groups.size());
+    }
     preparedEpoch = ++committedEpoch;
     version++;
     pollGateways();
   }
 
-  /** Moves each cut to the last tick that a majority of its group has read. */
+  /** Moves each cut to the last tick that a majority of its group has read, and that is applied. */
   void advanceCuts() {
     advanceCuts(groups);
   }
@@ -139,7 +151,8 @@ final class ScriptedManager implements Role {
       long[] resultTicks = getStatuses(group).mapToLong(GroupStatus::resultTick).sorted().toArray();
       int index = resultTicks.length - (group.gateways().size() / 2 + 1);
       if (index >= 0) {
-        cutTicks.merge(group.id(), resultTicks[index], Math::max);
+        long endTick = findNextEpoch(group).map(Epoch::activationTick).orElse(Long.MAX_VALUE);
+        cutTicks.merge(group.id(), Math.min(resultTicks[index], endTick - 1), Math::max);
       }
     }
     version++;
@@ -174,8 +187,9 @@ final class ScriptedManager implements Role {
                   version, GatewayAssembler.splitAssignment(createAssignment(gateway))));
     }
     groups.replaceAll(this::finishMemberChange);
-    if (!isApplied() && groups.stream().allMatch(group -> findCommittedEpoch(group).isPresent())) {
-      appliedEpoch = findCommittedEpoch(groups.getFirst()).orElseThrow();
+    status.groups().forEach(group -> group.unappliedEpochs().forEach(this::checkActivationTick));
+    while (!isApplied() && groups.stream().allMatch(group -> findNextEpoch(group).isPresent())) {
+      appliedEpoch = findNextEpoch(groups.getFirst()).orElseThrow();
     }
   }
 
@@ -201,10 +215,17 @@ final class ScriptedManager implements Role {
     return group.withMembers(target.gateways(), target);
   }
 
-  private Optional<Epoch> findCommittedEpoch(Group group) {
+  private void checkActivationTick(Epoch epoch) {
+    assertThat(activationTicksByEpoch.computeIfAbsent(epoch.number(), _ -> epoch.activationTick()))
+        .as("the activation tick of epoch %d", epoch.number())
+        .isEqualTo(epoch.activationTick());
+  }
+
+  /** Returns the lowest epoch that is not applied, if a member has reported its go. */
+  private Optional<Epoch> findNextEpoch(Group group) {
     return getStatuses(group)
-        .map(GroupStatus::epoch)
-        .filter(epoch -> epoch.number() == committedEpoch)
+        .flatMap(status -> status.unappliedEpochs().stream())
+        .filter(epoch -> epoch.number() == appliedEpoch.number() + 1)
         .findFirst();
   }
 
@@ -226,11 +247,15 @@ final class ScriptedManager implements Role {
                 .transport()
                 .send(gateway, new GatewayCommand.Poll(0, true, environment.clock().getUnixUs())));
     if (!isApplied()) {
-      Group deciding = groups.get((int) (committedEpoch % groups.size()));
+      Group deciding = groups.get(decidingIndex);
       int[] scope = groups.stream().mapToInt(Group::id).toArray();
       var request =
           new GatewayCommand.Activate(
-              committedEpoch, deciding.id(), scope, appliedEpoch.activationTick() + 1);
+              committedEpoch,
+              LongStream.range(appliedEpoch.number() + 1, committedEpoch).boxed().toList(),
+              deciding.id(),
+              scope,
+              appliedEpoch.activationTick() + 1);
       deciding.gateways().forEach(gateway -> environment.transport().send(gateway, request));
     }
   }

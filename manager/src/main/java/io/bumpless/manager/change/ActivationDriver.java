@@ -1,5 +1,7 @@
 package io.bumpless.manager.change;
 
+import static java.util.Objects.requireNonNull;
+
 import io.bumpless.manager.LeaderContext;
 import io.bumpless.manager.cluster.Layout;
 import io.bumpless.manager.cluster.Observation;
@@ -7,18 +9,14 @@ import io.bumpless.manager.state.Change;
 import io.bumpless.manager.state.LogEntry;
 import io.bumpless.manager.state.Transition;
 import io.bumpless.protocol.Epoch;
-import io.bumpless.protocol.GatewayAssignment.GroupPlan;
-import io.bumpless.protocol.GatewayReport;
 import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Asks for the activation of a committed change, and records it as applied. */
+/** Records a committed change as applied, together with the later ones of its activation tick. */
 final class ActivationDriver extends ChangeDriver {
   /** How long the first network must run without a lagging replica before it is applied. */
   private static final long WARM_UP_NS = 2_000_000_000L;
 
-  private boolean hasRequestedActivation;
   private long lastBlockedNs;
 
   ActivationDriver(LeaderContext context, ChangeScheduler scheduler, Change change) {
@@ -26,42 +24,34 @@ final class ActivationDriver extends ChangeDriver {
     lastBlockedNs = stateStartNs;
   }
 
-  /**
-   * The change is applied when every group of its scope has sealed the go and the activation tick.
-   */
   @Override
   void takeNextStep(@Nullable Layout layout) {
-    Transition transition = getTransition();
-    if (!hasRequestedActivation) {
-      hasRequestedActivation = true;
-      scheduler.requestActivation(transition);
+    ActivationBatch batch = scheduler.findBatch(getTransition()).orElse(null);
+    if (batch == null) {
+      return;
     }
     Observation observation = context.monitor().observe();
-    Optional<Epoch> activated = Optional.empty();
-    for (GroupPlan group : transition.groups()) {
-      activated =
-          observation.getMembers(group).values().stream()
-              .filter(
-                  member ->
-                      member.epoch().number() == transition.epoch()
-                          && member.sealedTick() >= member.epoch().activationTick())
-              .map(GatewayReport.GroupStatus::epoch)
-              .findFirst();
-      if (activated.isEmpty()) {
-        lastBlockedNs = getMonotonicNs();
-        return;
-      }
-    }
-    if (!isFirstNetwork() || isWarm(observation)) {
-      long unixUs = context.environment().clock().getUnixUs();
-      Epoch epoch = activated.orElseThrow();
+    List<Epoch> epochs = batch.listActivatedEpochs(observation);
+    if (epochs.isEmpty()) {
+      lastBlockedNs = getMonotonicNs();
+    } else if (!isFirstNetwork() || isWarm(observation)) {
       List<String> failingNames =
-          change.submission().autoRevertMs() == 0
-              ? List.of()
-              : new DefectDetector(context.getState().getDesired().deployment(), observation)
-                  .findNamesFailingBefore(epoch.activationTick());
-      propose(new LogEntry.Apply(epoch, unixUs, failingNames));
+          batch.transitions().stream().anyMatch(this::isWatched)
+              ? new DefectDetector(context.getState().getDesired().deployment(), observation)
+                  .findNamesFailingBefore(epochs.getLast().activationTick())
+              : List.of();
+      propose(
+          new LogEntry.Apply(
+              epochs.getLast(),
+              context.environment().clock().getUnixUs(),
+              failingNames,
+              epochs.stream().limit(epochs.size() - 1).map(Epoch::number).toList()));
     }
+  }
+
+  private boolean isWatched(Transition transition) {
+    Change batched = requireNonNull(context.getState().getChanges().find(transition.changeId()));
+    return batched.submission().autoRevertMs() != 0;
   }
 
   /**

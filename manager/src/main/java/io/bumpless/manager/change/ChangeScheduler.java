@@ -13,13 +13,13 @@ import io.bumpless.manager.state.DesiredState;
 import io.bumpless.manager.state.LogEntry;
 import io.bumpless.manager.state.Transition;
 import io.bumpless.protocol.Epoch;
-import io.bumpless.protocol.GatewayAssignment;
 import io.bumpless.protocol.GatewayCommand;
 import io.bumpless.protocol.api.ChangeState;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +32,7 @@ public final class ChangeScheduler {
   private final Set<Long> committingEpochs = new HashSet<>();
 
   private Map<String, ChangeDriver> driversById = new LinkedHashMap<>();
+  private List<ActivationBatch> batches = List.of();
 
   public ChangeScheduler(LeaderContext context, PlanningService planning) {
     this.context = context;
@@ -44,6 +45,9 @@ public final class ChangeScheduler {
    */
   public void advance(@Nullable Layout layout) {
     ClusterState state = context.getState();
+    if (!ActivationBatch.createAll(state.getCommittedTransitions()).equals(batches)) {
+      requestActivations();
+    }
     Map<String, ChangeDriver> drivers = new LinkedHashMap<>();
     for (Change change : state.getChanges().getUnfinished()) {
       if (change.state() != ChangeState.QUEUED
@@ -59,9 +63,16 @@ public final class ChangeScheduler {
     drivers.values().forEach(driver -> driver.advance(layout));
   }
 
-  /** Asks for the activation of each committed change. */
+  /** Asks for the activation of the committed changes. */
   public void requestActivations() {
-    context.getState().getCommittedTransitions().forEach(this::requestActivation);
+    batches = ActivationBatch.createAll(context.getState().getCommittedTransitions());
+    long minimumTick = context.getState().getDesired().deployment().getEpoch().activationTick() + 1;
+    for (ActivationBatch batch : batches) {
+      GatewayCommand.Activate request = batch.createRequest(minimumTick);
+      for (String gateway : batch.getDecidingGroup().gateways()) {
+        context.environment().transport().send(gateway, request);
+      }
+    }
   }
 
   /**
@@ -91,18 +102,11 @@ public final class ChangeScheduler {
     }
   }
 
-  void requestActivation(Transition transition) {
-    List<GatewayAssignment.GroupPlan> scope = transition.groups();
-    GatewayCommand.Activate request =
-        new GatewayCommand.Activate(
-            transition.epoch(),
-            scope.getFirst().groupId(),
-            scope.stream().mapToInt(GatewayAssignment.GroupPlan::groupId).toArray(),
-            context.getState().getDesired().deployment().getEpoch().activationTick() + 1);
-    scope
-        .getFirst()
-        .gateways()
-        .forEach(gateway -> context.environment().transport().send(gateway, request));
+  /** Returns the batch that {@code transition} is the first of, if any. */
+  Optional<ActivationBatch> findBatch(Transition transition) {
+    return batches.stream()
+        .filter(batch -> batch.transitions().getFirst().epoch() == transition.epoch())
+        .findFirst();
   }
 
   /** Placement allocates identifiers and counts all other transitions, so one runs at a time. */

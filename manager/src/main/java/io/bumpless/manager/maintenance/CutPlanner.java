@@ -1,7 +1,5 @@
 package io.bumpless.manager.maintenance;
 
-import static java.util.Objects.requireNonNull;
-
 import io.bumpless.manager.cluster.Layout;
 import io.bumpless.manager.cluster.Observation;
 import io.bumpless.manager.state.DeployedComponent;
@@ -11,7 +9,6 @@ import io.bumpless.manager.state.LogEntry;
 import io.bumpless.manager.state.Region;
 import io.bumpless.manager.state.SavedStates;
 import io.bumpless.protocol.GatewayAssignment;
-import io.bumpless.protocol.GatewayReport;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -107,14 +104,10 @@ final class CutPlanner {
    */
   private long findLastAppliedTick(GatewayAssignment.GroupPlan group) {
     long appliedEpoch = group.revisions().getLast().epoch().number();
-    int pendingCount =
-        requireNonNull(layout.getOverlap().groups().get(group.groupId())).revisions().size()
-            - group.revisions().size();
     return observation.getMembers(group).values().stream()
-        .map(GatewayReport.GroupStatus::epoch)
+        .flatMap(member -> member.unappliedEpochs().stream())
         .filter(epoch -> epoch.number() > appliedEpoch)
-        // Members report only their newest epoch.
-        .mapToLong(epoch -> pendingCount == 1 ? epoch.activationTick() - 1 : 0)
+        .mapToLong(epoch -> epoch.activationTick() - 1)
         .min()
         .orElse(Long.MAX_VALUE);
   }

@@ -210,9 +210,12 @@ public final class ClusterState {
               .filter(change -> !administration.isFrozenFor(change))
               .filter(change -> administration.isApprovedBy(change, origin.user()))
               .ifPresent(change -> changes.update(change.withCommit(origin, warnings)));
-      case LogEntry.Apply apply ->
+      case LogEntry.Apply batch -> {
+        for (LogEntry.Apply apply : batch.splitByEpoch()) {
           findRunning(apply.epoch().number(), ChangeState.COMMITTED)
               .ifPresent(change -> finishApplied(index, change, apply));
+        }
+      }
       case LogEntry.Abort abort -> abort(index, abort);
       case LogEntry.Maintain maintain -> {
         if (maintain.baseVersion()

@@ -16,6 +16,7 @@ import io.bumpless.protocol.codec.Removed;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,12 +97,24 @@ public sealed interface LogEntry {
    * Every group in the scope has sealed the go for {@code epoch}.
    *
    * @param failingNames see {@link Change.Details}
+   * @param earlierEpochs the numbers of those that have activated at the same tick, ascending
    */
   record Apply(
       Epoch epoch,
       @Removed(firstVersion = 3, lastVersion = 3) long unixUs,
-      @Since(3) List<String> failingNames)
-      implements LogEntry {}
+      @Since(3) List<String> failingNames,
+      @Since(4) List<Long> earlierEpochs)
+      implements LogEntry {
+    /** Returns an entry for each of the changes, in the order of their epochs. */
+    List<Apply> splitByEpoch() {
+      return Stream.concat(earlierEpochs.stream(), Stream.of(epoch.number()))
+          .map(
+              number ->
+                  new Apply(
+                      new Epoch(number, epoch.activationTick()), unixUs, failingNames, List.of()))
+          .toList();
+    }
+  }
 
   /** Refuses a queued change, or rolls back an uncommitted one. */
   record Abort(String changeId, String reason, Origin origin) implements LogEntry {}

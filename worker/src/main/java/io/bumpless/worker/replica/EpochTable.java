@@ -103,14 +103,21 @@ public final class EpochTable {
 
   private void handleFrame(Watch watch) {
     Subscription subscription = requireNonNull(subscriptions.get(watch));
-    Epoch epoch = ActivationFrames.readEpoch(subscription);
-    if (epoch != null && epoch.number() == watch.epoch()) {
-      subscription.close();
-      subscriptions.remove(watch);
-      if (getActivationTick(epoch.number()) == Epoch.NOT_ACTIVATED) {
-        activationTicks.put(epoch.number(), epoch.activationTick());
-        onActivation.run();
+    boolean hasNewActivation = false;
+    for (Epoch epoch : ActivationFrames.readEpochs(subscription)) {
+      if (epoch.number() == watch.epoch()) {
+        subscription.close();
+        subscriptions.remove(watch);
       }
+      // The epochs of one tick become known together, so that no replica sees only some of them.
+      if (epoch.number() <= latestEpoch
+          && getActivationTick(epoch.number()) == Epoch.NOT_ACTIVATED) {
+        activationTicks.put(epoch.number(), epoch.activationTick());
+        hasNewActivation = true;
+      }
+    }
+    if (hasNewActivation) {
+      onActivation.run();
     }
   }
 }

@@ -1,0 +1,31 @@
+# Several changes in one activation
+
+## Problem
+
+Every change of a connected graph has all groups in its scope. A group has one attempt open at a time, which takes four ticks at 20 Hz, and the managers asked for the next only after they had logged the last.
+So one graph could take at most 300 changes a minute, and the aim is 600.
+
+## Options
+
+| option | changes a minute at 20 Hz | verdict |
+| --- | --- | --- |
+| A scope smaller than the region | No limit for edits near the substations | Not built. All inputs of a fragment must have one epoch, and an edit of a wide-area scheme reaches every group anyway |
+| Several open attempts, one per tick | 1,200 | Not built. A no-go would have to abort the later attempts, and each group would be in doubt about several ticks. Every record would have an entry |
+| One attempt for the highest committed epoch, which implies the lower ones | No limit | Rejected while writing the worker's side. A worker with an old assignment would take a rolled-back epoch for activated |
+| **One attempt that lists its epochs** | No limit | Chosen. The two-phase commit is unchanged |
+
+The rate has no limit because the batch grows with it. A change that is committed just after an attempt has started waits for that one: in `ActivationTest`, 100 epochs at 10 a second each activate within 10 ticks, without a no-go.
+
+## Rules
+
+- Only independent changes may share a tick. A change keeps its locks until it is applied, so all committed ones are independent.
+- Only changes with the same groups, in the same order, share an attempt. So one epoch has one deciding group, and a no-go can name an attempt by its epoch and tick.
+- A request may be outdated, so a go skips the listed epochs that already have a tick.
+- Ticks carry the highest epoch. The lower ones run no tick, and workers learn their activation from the group's epoch stream, which lists them.
+  Copies of that stream are compared, so it has only the epochs of the activation in force, which every member knows whatever it has discarded. A worker that misses a whole activation, four ticks or more, learns it from the managers.
+- Gateways report every epoch that their assignment does not show as applied. A cut stays before the lowest, and one log entry applies a batch.
+
+## Model
+
+`activation.pml` has 5.1 million states with two groups, two epochs and nine ticks. It finds four further planted bugs: an attempt that omits an earlier epoch, a go that repeats one, a batch of dependent changes, and a cut that
+stays only before the newest epoch. `SealingFaultTest` now commits epochs while others are pending, and checks that all members report one tick for each.
