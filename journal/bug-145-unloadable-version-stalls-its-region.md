@@ -16,10 +16,11 @@ the replacement is then planned as a reset. Failing the steps at once was reject
 **Not fixable.** The state after a tick is by definition the result of that tick's version. If no node has its JAR, or its constructor always fails, nothing can compute it.
 Stepping those ticks with the successor was rejected: its inputs can differ, and its outputs would replace delivered ones.
 
-`plan` and `apply` now warn before such a replacement. A refusal was not built: the last attempt to load the code comes only with the change, and recovers every step if the cause has passed.
-It would have to be a precondition of the commit, with an option that accepts the loss.
+**So the loss needs consent.** A warning in `plan` came first, but it let the default lose accepted inputs. A refusal at planning would be too early: the last attempt to load the code comes only with the change, and recovers every step if the cause has passed.
+The check therefore precedes the commit, and rolls the change back unless it has `--allow-input-loss`. It asks for a quorum of failed hosts and not for all, because the commit does not wait for the last one.
+An export and import instead of the option was rejected: an export needs running replicas. Before a component's first cut, the replacement is a deletion of state, which `apply` has always asked about.
 
 **Cost.** A library that reads a system property this way gets the default, where its step would have failed.
 
 **Tests.** `AdmittedCodeTest`, and in `FailingComponentTest`, `reportsUnloadableCodeAndResumesAfterAChange` and `successorOfUnloadableCodeKeepsTheDeliveredTicks`.
-`successorOfCodeThatNoNodeHasKeepsTheDeliveredTicks` is expected to fail.
+`rollsBackASuccessorThatWouldLackDeliveredTicks` replaced an expected failure that demanded the impossible: it now shows the rollback, and that the ticks survive it.

@@ -295,10 +295,9 @@ class FailingComponentTest {
     String rebuiltSha256 = uploadRebuiltJar();
 
     ChangeStatus change =
-        fixture.applyNetwork(
-            isRemoval
-                ? SavedStateFixture.createNetwork("relay", 1, 1, 1024, 3)
-                : createNetwork(2, Long.MAX_VALUE, rebuiltSha256));
+        isRemoval
+            ? fixture.applyNetwork(SavedStateFixture.createNetwork("relay", 1, 1, 1024, 3))
+            : fixture.applyNetworkWithInputLoss(createNetwork(2, Long.MAX_VALUE, rebuiltSha256));
 
     assertThat(change.state()).as(change.reason()).isEqualTo(ChangeState.APPLIED);
     fixture.waitForNextCut();
@@ -325,7 +324,7 @@ class FailingComponentTest {
         fixture.callLeader(service -> service.previewChange("operator", request));
 
     assertThat(preview.plan().warnings())
-        .anyMatch(warning -> warning.contains("may lack the inputs since the last checkpoint"));
+        .anyMatch(warning -> warning.contains("--allow-input-loss"));
   }
 
   @Test
@@ -334,9 +333,18 @@ class FailingComponentTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 145: without the old code, nothing can compute the ticks since the last cut")
-  void successorOfCodeThatNoNodeHasKeepsTheDeliveredTicks() throws IOException {
-    checkSuccessorKeepsTheDeliveredTicks(this::denyJarPermanently);
+  void rollsBackASuccessorThatWouldLackDeliveredTicks() throws IOException {
+    checkSuccessorKeepsTheDeliveredTicks(
+        () -> {
+          Runnable allowJar = denyJarPermanently();
+
+          ChangeStatus change =
+              fixture.applyNetwork(createNetwork(2, Long.MAX_VALUE, uploadRebuiltJar()));
+
+          assertThat(change.state()).isEqualTo(ChangeState.ROLLED_BACK);
+          assertThat(change.reason()).contains(SavedStateFixture.COMPONENT, "--allow-input-loss");
+          allowJar.run();
+        });
   }
 
   private void checkSuccessorKeepsTheDeliveredTicks(Runnable beforeChange) throws IOException {
@@ -380,8 +388,9 @@ class FailingComponentTest {
     fixture.getNodes(NodeRole.MANAGER).forEach(SimulatedNode::start);
   }
 
-  private void denyJarPermanently() {
-    fixture
+  /** Returns what ends the denial. */
+  private Runnable denyJarPermanently() {
+    return fixture
         .simulation
         .getNetwork()
         .addFilter(

@@ -131,6 +131,12 @@ final class SavedStateFixture {
     return awaitChange(network, submission);
   }
 
+  ChangeStatus applyNetworkWithInputLoss(Network network) {
+    ChangeRequest request =
+        new ChangeRequest("change-" + nextId++, network, null, false, "").withInputLoss(true);
+    return awaitChange(network, service -> service.submitChange("operator", request));
+  }
+
   void waitUntil(BooleanSupplier condition, String description) {
     long deadlineNs = simulation.getNowNs() + TIMEOUT.toNanos();
     while (!condition.getAsBoolean()) {

@@ -44,6 +44,12 @@ final class ChangeOptions {
   private boolean allowsUnproven;
 
   @Option(
+      names = "--allow-input-loss",
+      description =
+          "Replace a version that its workers cannot load, and lose its inputs since the last checkpoint.")
+  private boolean allowsInputLoss;
+
+  @Option(
       names = "--auto-revert",
       paramLabel = "DURATION",
       converter = DurationConverter.class,
@@ -62,7 +68,7 @@ final class ChangeOptions {
         isStateSaved,
         null,
         allowsUnproven,
-        autoRevertPeriod.toMillis());
+        autoRevertPeriod.toMillis()).withInputLoss(allowsInputLoss);
   }
 
   /**

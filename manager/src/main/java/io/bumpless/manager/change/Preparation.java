@@ -93,6 +93,32 @@ public final class Preparation {
         : Optional.empty();
   }
 
+  /**
+   * Returns why the commit would lose accepted inputs: a successor takes over the state of a
+   * version that cannot be loaded to replay them. A prepared replica has tried that load again.
+   */
+  Optional<String> findInputLoss() {
+    return findFirst(
+        transition.edits(),
+        edit -> {
+          DeployedComponent running =
+              layout.getDesired().deployment().components().get(edit.streamId());
+          return running != null
+                  && edit.revision() != null
+                  && !edit.isRemoval()
+                  && running.hosting().hasQuorum(host -> hasLoadFailure(host, running))
+              ? Optional.of(
+                  "the workers of %s cannot load its running version, so its successor would lack the inputs since the last checkpoint; remove the cause that `bumpless status` names and restart them, or apply the new version with --allow-input-loss"
+                      .formatted(edit.spec().name()))
+              : Optional.empty();
+        });
+  }
+
+  private boolean hasLoadFailure(String host, DeployedComponent running) {
+    return observation.listLoadFailures(host, running.streamId()).stream()
+        .anyMatch(failure -> failure.epoch() == running.revisions().getLast().epoch());
+  }
+
   /** Returns what prevents the commit, if anything. */
   public Optional<String> findUnmetPrecondition() {
     return findFirst(transition.groups(), this::findUnmetPrecondition)

@@ -63,6 +63,11 @@ final class PreparationDriver extends ChangeDriver {
     if (straggler != null && waitsFor(straggler, transition)) {
       return;
     }
+    Optional<String> inputLoss = preparation.findInputLoss();
+    if (inputLoss.isPresent() && (change.request() == null || !change.request().allowsInputLoss())) {
+      abort(inputLoss.get());
+      return;
+    }
     boolean wasCommitted = change.decision().unixUs() != 0;
     boolean isHeld =
         (change.request() != null && change.request().hold() && !wasCommitted)

@@ -63,7 +63,7 @@ final class PlanAdvice {
         .filter(unloadableNames::contains)
         .map(
             name ->
-                "no host can load the running version of %s, so its successor may lack the inputs since the last checkpoint; to keep them, remove the cause that `bumpless status` names, and restart its workers first"
+                "no host can load the running version of %s, so unless a last attempt succeeds, the change needs --allow-input-loss, and the successor lacks the inputs since the last checkpoint"
                     .formatted(name))
         .forEach(warnings::add);
     PlanAdvice advice = new PlanAdvice(network);

@@ -31,12 +31,13 @@ public record RequestDigest(String sourceSha256, String options) {
         ? null
         : new RequestDigest(
             request.sourceSha256(),
-            "hold=%s save_state=%s allows_unproven=%s auto_revert_ms=%s%s"
+            "hold=%s save_state=%s allows_unproven=%s auto_revert_ms=%s%s%s"
                 .formatted(
                     request.hold(),
                     request.saveState(),
                     request.allowsUnproven(),
                     request.autoRevertMs(),
+                    request.allowsInputLoss() ? " allows_input_loss=true" : "",
                     rolloutOptions));
   }
 

@@ -69,7 +69,8 @@ public record Rollout(
             wave.createOldEntries(),
             all.allowsUnproven(),
             Math.max(waitMs, all.autoRevertMs()))
-        .withDeletableComponents(all.deletableComponents());
+        .withDeletableComponents(all.deletableComponents())
+        .withInputLoss(all.allowsInputLoss());
   }
 
   Rollout withNextWaveStarted() {

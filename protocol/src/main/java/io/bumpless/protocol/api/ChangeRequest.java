@@ -37,6 +37,8 @@ import org.jspecify.annotations.Nullable;
  *     same value counts as the same edits
  * @param deletableComponents the change is refused if it would delete state of any other component;
  *     COMPONENT/TABLE names one table only; null accepts any
+ * @param allowsInputLoss lets the change replace a version that its workers cannot load, although
+ *     the successor then lacks the inputs since the last checkpoint
  */
 public record ChangeRequest(
     String id,
@@ -50,7 +52,8 @@ public record ChangeRequest(
     @Since(2) boolean allowsUnproven,
     @Since(2) long autoRevertMs,
     @Since(3) @Nullable String sourceSha256,
-    @Since(3) @Nullable List<String> deletableComponents) {
+    @Since(3) @Nullable List<String> deletableComponents,
+    @Since(4) boolean allowsInputLoss) {
   public static final long MAX_AUTO_REVERT_MS = Duration.ofDays(7).toMillis();
 
   public ChangeRequest {
@@ -94,7 +97,8 @@ public record ChangeRequest(
         allowsUnproven,
         autoRevertMs,
         null,
-        null);
+        null,
+        false);
   }
 
   /** Creates a request with the default handling of state. */
@@ -174,6 +178,10 @@ public record ChangeRequest(
     return copyWith(copy -> copy.deletableComponents = names);
   }
 
+  public ChangeRequest withInputLoss(boolean isAllowed) {
+    return copyWith(copy -> copy.allowsInputLoss = isAllowed);
+  }
+
   /** Makes the present content the source, unless there is one. Call it before any rewriting. */
   public ChangeRequest withDefaultSource() {
     return sourceSha256 != null
@@ -217,7 +225,8 @@ public record ChangeRequest(
         allowsUnproven,
         copy.autoRevertMs,
         copy.sourceSha256,
-        copy.deletableComponents);
+        copy.deletableComponents,
+        copy.allowsInputLoss);
   }
 
   private static final class EditableFields {
@@ -227,6 +236,7 @@ public record ChangeRequest(
     long autoRevertMs;
     @Nullable String sourceSha256;
     @Nullable List<String> deletableComponents;
+    boolean allowsInputLoss;
 
     EditableFields(ChangeRequest request) {
       network = request.network;
@@ -235,6 +245,7 @@ public record ChangeRequest(
       autoRevertMs = request.autoRevertMs;
       sourceSha256 = request.sourceSha256;
       deletableComponents = request.deletableComponents;
+      allowsInputLoss = request.allowsInputLoss;
     }
   }
 }

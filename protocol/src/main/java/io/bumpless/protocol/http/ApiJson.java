@@ -29,6 +29,7 @@ public final class ApiJson {
   private static final Set<String> OPTIONAL_COMPONENTS =
       Set.of(
           "artifactSha256",
+          "allowsInputLoss",
           "allowsUnproven",
           "autoRevertMs",
           "base",
