@@ -17,7 +17,7 @@ the replacement is then planned as a reset. Failing the steps at once was reject
 Stepping those ticks with the successor was rejected: its inputs can differ, and its outputs would replace delivered ones.
 
 **So the loss needs consent.** A warning in `plan` came first, but it let the default lose accepted inputs. A refusal at planning would be too early: the last attempt to load the code comes only with the change, and recovers every step if the cause has passed.
-The check therefore precedes the commit, and rolls the change back unless it has `--allow-input-loss`. It asks for a quorum of failed hosts and not for all, because the commit does not wait for the last one.
+The check therefore precedes the commit, and rolls the change back unless it has `--allow-input-loss`. The first version missed the case in its own test, because replicas reported the successor as prepared while the old code was still loading; they now wait for that result. It asks for a quorum of failed hosts and not for all, because the commit does not wait for the last one.
 An export and import instead of the option was rejected: an export needs running replicas. Before a component's first cut, the replacement is a deletion of state, which `apply` has always asked about.
 
 **Cost.** A library that reads a system property this way gets the default, where its step would have failed.

@@ -61,7 +61,14 @@ public final class RevisionChain {
     ReplicaRevision newest = getNewest();
     return newest.getInstance() != null
         && newest.getFailure() == null
-        && (newest == current || isHandoffPrepared(newest));
+        && (newest == current || (isHandoffPrepared(newest) && !isLoadingPredecessor()));
+  }
+
+  /** Until that load ends, nobody knows whether the newest revision would get every input. */
+  private boolean isLoadingPredecessor() {
+    return revisions.stream()
+        .dropWhile(revision -> revision != current)
+        .anyMatch(revision -> revision.getInstance() == null && revision.getFailure() == null);
   }
 
   /** Returns the tick at which the component is removed, or {@link Epoch#NOT_ACTIVATED}. */
