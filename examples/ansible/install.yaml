@@ -99,6 +99,12 @@
   gather_facts: false
   vars: *paths
   tasks:
+    - name: Renew the nodes' certificates from this machine
+      ansible.builtin.cron:
+        name: "bumpless credential renew {{ cluster_path }}"
+        special_time: hourly
+        job: "{{ bumpless_path | realpath | quote }} credential renew --cluster {{ cluster_path | quote }}"
+
     - name: Wait until every node that is not drained is up
       ansible.builtin.command:
         argv: ["{{ bumpless_path }}", status, --json, --cluster, "{{ cluster_path }}"]

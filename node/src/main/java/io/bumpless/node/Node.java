@@ -69,6 +69,8 @@ public final class Node implements Closeable {
     addressFile.loadAddresses();
     RoleHost host = RoleHost.createNode(cluster, credential, dataDirectory);
     Node node = new Node(host, cluster, cluster.members().indexOf(self));
+    var renewals = new RenewalExchange(host, store, credential);
+    host.addInterceptor(renewals::handleMessage);
     try {
       switch (self.role()) {
         case GATEWAY ->
@@ -81,9 +83,10 @@ public final class Node implements Closeable {
         case WORKER ->
             node.startGuarded(
                 new Worker(host.getEnvironment(), cluster.getTopology()), self, dataDirectory);
-        case MANAGER -> node.startManager(store, credential, dataDirectory);
+        case MANAGER -> node.startManager(store, credential, renewals, dataDirectory);
       }
       host.followCluster(store, node::updateCluster);
+      host.execute(renewals::startRequests);
       host.execute(() -> node.saveAddressesPeriodically(addressFile));
     } catch (IOException | RuntimeException e) {
       node.close();
@@ -155,7 +158,8 @@ public final class Node implements Closeable {
     return new TracedRole(role, nodeRole, environment, archive);
   }
 
-  private void startManager(ClusterFileStore store, Credential credential, Path dataDirectory)
+  private void startManager(
+      ClusterFileStore store, Credential credential, RenewalExchange renewals, Path dataDirectory)
       throws IOException {
     Cluster cluster = store.getCluster();
     Environment environment = host.getEnvironment();
@@ -165,6 +169,12 @@ public final class Node implements Closeable {
     Member self = cluster.getMember(environment.nodeName());
     InetSocketAddress address =
         new InetSocketAddress(ListenAddress.resolveHost(self.host()), self.httpPort());
-    apiServer = new ApiServer(address, store, credential, manager.createOperatorService(host));
+    apiServer =
+        new ApiServer(
+            address,
+            store,
+            credential,
+            renewals::relayCertificates,
+            manager.createOperatorService(host));
   }
 }

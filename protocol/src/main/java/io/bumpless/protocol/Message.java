@@ -18,4 +18,5 @@ public sealed interface Message
         ArtifactMessage,
         SubstationRequest,
         SubstationReply,
-        ClusterFileMessage {}
+        ClusterFileMessage,
+        RenewalMessage {}

@@ -10,9 +10,11 @@ import io.bumpless.cli.deployment.HostBundles;
 import io.bumpless.runtime.cluster.ClusterDirectory;
 import io.bumpless.runtime.security.CertificateAuthority.IssuedCertificate;
 import io.bumpless.runtime.security.Identity;
+import java.io.Closeable;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,8 +25,11 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** The commands of the certificate authority. They need no running cluster. */
-@Command(name = "credential", description = "Issues, rotates, revokes and lists certificates.")
+/** The commands of the certificate authority. Only {@code renew} needs a running cluster. */
+@Command(
+    name = "credential",
+    description = "Issues, renews, rotates, revokes and lists certificates.",
+    subcommands = RenewCommand.class)
 public final class CredentialCommand {
   private static final int MAX_LIFETIME_DAYS = 3_650;
   private static final String DAYS_DESCRIPTION = "Lifetime of the certificate. Default: 365.";
@@ -90,16 +95,18 @@ public final class CredentialCommand {
         wasOutdated
             && directory.readAuthority().listCertificates().stream()
                 .anyMatch(each -> each.name().equals(name));
-    List<IssuedCertificate> certificates =
-        isResumed
-            ? findUnrevokedCertificates(directory, name)
-            : requireUnrevokedCertificates(directory, name);
-    certificates.forEach(each -> serials.add(each.serial()));
-    if (keepsCurrent) {
-      serials.remove(directory.readCredential(name).certificate().getSerialNumber().toString(16));
-    }
-    for (String serial : serials) {
-      directory.revokeCertificate(new BigInteger(serial, 16));
+    try (Closeable _ = directory.lockMembership()) {
+      List<IssuedCertificate> certificates =
+          isResumed
+              ? findUnrevokedCertificates(directory, name)
+              : requireUnrevokedCertificates(directory, name);
+      certificates.forEach(each -> serials.add(each.serial()));
+      if (keepsCurrent) {
+        serials.remove(findCurrentSerial(directory, name));
+      }
+      for (String serial : serials) {
+        directory.revokeCertificate(new BigInteger(serial, 16));
+      }
     }
     HostBundles.updateRevocations(directory);
     Path file = directory.getRevocationFile();
@@ -130,6 +137,18 @@ public final class CredentialCommand {
             certificates.stream()
                 .map(CredentialCommand::formatCertificate)
                 .collect(Collectors.joining("\n")));
+  }
+
+  /** A node that has renewed its certificate no longer uses the one in {@code directory}. */
+  private static String findCurrentSerial(ClusterDirectory directory, String name)
+      throws IOException {
+    X509Certificate current = directory.readCredential(name).certificate();
+    if (directory.readAuthority().hasLaterCertificate(current)) {
+      throw new CommandException(
+          ExitCode.FAILURE,
+          name + " has renewed its certificate since its last rotation; rotate it first");
+    }
+    return current.getSerialNumber().toString(16);
   }
 
   private static String formatCertificate(IssuedCertificate certificate) {

@@ -38,6 +38,7 @@ public final class HostBundles {
       PrivateTmp=yes
       ProtectHome=yes
       ProtectSystem=strict
+      ReadWritePaths=/etc/bumpless/credentials/%1$s
 
       [Install]
       WantedBy=multi-user.target

@@ -13,7 +13,6 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +21,6 @@ import java.util.stream.Gatherers;
 
 /** Checks the certificates and ports of a cluster's nodes. */
 public final class NodeChecks {
-  private static final Duration EXPIRY_WARNING_TIME = Duration.ofDays(30);
   static final int CONNECT_TIMEOUT_MS = 2000;
   static final int MAX_CONCURRENT_CONNECTIONS = 256;
 
@@ -61,7 +59,7 @@ public final class NodeChecks {
               new X509Certificate[] {certificate}, certificate.getPublicKey().getAlgorithm());
       Instant expiry = certificate.getNotAfter().toInstant();
       return new Finding(
-          isConfirmed && expiry.isAfter(Instant.now().plus(EXPIRY_WARNING_TIME))
+          isConfirmed && expiry.isAfter(Instant.now().plus(Credential.EXPIRY_WARNING_TIME))
               ? Level.OK
               : Level.WARNING,
           check,

@@ -59,16 +59,17 @@ final class ChangeOptions {
 
   ChangeRequest createRequest(Network network, Map<String, Long> importedStates) {
     return new ChangeRequest(
-        submission.getId(),
-        network,
-        null,
-        isHeld,
-        submission.getComment(),
-        new TreeMap<>(importedStates),
-        isStateSaved,
-        null,
-        allowsUnproven,
-        autoRevertPeriod.toMillis()).withInputLoss(allowsInputLoss);
+            submission.getId(),
+            network,
+            null,
+            isHeld,
+            submission.getComment(),
+            new TreeMap<>(importedStates),
+            isStateSaved,
+            null,
+            allowsUnproven,
+            autoRevertPeriod.toMillis())
+        .withInputLoss(allowsInputLoss);
   }
 
   /**

@@ -10,7 +10,7 @@ import picocli.CommandLine.TypeConversionException;
  * Parses the period for which a change is watched, such as {@code 30s}, {@code 10m} or {@code
  * 1h30m}.
  */
-final class DurationConverter implements ITypeConverter<Duration> {
+public final class DurationConverter implements ITypeConverter<Duration> {
   @Override
   public Duration convert(String text) {
     Duration duration;

@@ -7,13 +7,17 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.bumpless.cli.CommandResult;
 import io.bumpless.cli.InProcessCluster;
+import io.bumpless.model.file.DurableFiles;
 import io.bumpless.node.Node;
 import io.bumpless.node.launch.ClusterSize;
 import io.bumpless.runtime.cluster.ClusterDirectory;
+import io.bumpless.runtime.security.Credential;
 import io.bumpless.runtime.security.Identity;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -131,6 +135,58 @@ class ClusterFileDistributionTest {
       waitUntil(() -> Files.exists(copy));
       assertThat(copy).hasSameTextualContentAs(administration.getRevocationFile());
     }
+  }
+
+  @Test
+  void nodesRenewTheirCertificatesAndKeepThemOverARestart() throws Exception {
+    List<String> names = List.of("manager-0", "gateway-0", "worker-0");
+    startCluster(new ClusterSize(1, 1, 1));
+    List<BigInteger> dueSerials = new ArrayList<>();
+    for (String name : names) {
+      Identity identity = administration.readCredential(name).identity();
+      // The validity starts a day earlier, so nearly all of it is over.
+      Credential due = administration.issueCredential(identity, Duration.ofHours(1));
+      dueSerials.add(due.certificate().getSerialNumber());
+      for (String file : List.of("key.pem", "certificate.pem")) {
+        DurableFiles.copyFile(
+            administration.getCredentialDirectory(name).resolve(file),
+            cluster.getDirectory().getCredentialDirectory(name).resolve(file));
+      }
+    }
+
+    for (String name : names) {
+      waitUntil(
+          () -> {
+            runAsAdministrator("credential", "renew", "--interval=1s");
+            return !dueSerials.contains(
+                cluster.getDirectory().readCredential(name).certificate().getSerialNumber());
+          });
+    }
+
+    assertThat(
+            runAsAdministrator("credential", "revoke", "worker-0", "--keep-current")
+                .assertExitCode(1)
+                .stderr())
+        .contains("rotate it first");
+    for (BigInteger serial : dueSerials) {
+      cluster.getDirectory().revokeCertificate(serial);
+    }
+    for (String name : names) {
+      cluster.stopNode(name);
+      cluster.resumeNode(name);
+    }
+    waitUntil(
+        () -> cluster.runCycles(3, "north").stream().anyMatch(cycle -> cycle.command() != null));
+  }
+
+  @Test
+  void renewNamesAClientWhoseCertificateExpiresSoon() throws Exception {
+    startCluster(new ClusterSize(1, 1, 1));
+    runAsAdministrator("credential", "renew").assertExitCode(0);
+    runAsAdministrator("credential", "issue", "substation", "north", "--days=29").assertExitCode(0);
+
+    assertThat(runAsAdministrator("credential", "renew").assertExitCode(1).stdout())
+        .contains("The certificate of north");
   }
 
   private void startCluster(ClusterSize size) throws IOException {

@@ -17,6 +17,7 @@ import io.bumpless.protocol.api.ComponentStatus;
 import io.bumpless.protocol.api.CycleTiming;
 import io.bumpless.protocol.api.NetworkHistory;
 import io.bumpless.protocol.api.PlanReport;
+import io.bumpless.protocol.api.Renewals;
 import io.bumpless.protocol.api.RevertRequest;
 import io.bumpless.protocol.api.RolloutRequest;
 import io.bumpless.protocol.api.RolloutStatus;
@@ -38,6 +39,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
 
@@ -266,6 +269,16 @@ public final class OperatorClient implements AutoCloseable {
           response.getKey(), ApiJson.readResponse(response.getValue(), ClusterFiles.class));
     }
     return filesByManager;
+  }
+
+  /** Has the managers pass {@code certificates} on, and returns the requests that any one holds. */
+  public Renewals exchangeRenewals(Renewals certificates) throws IOException {
+    SortedMap<String, String> requestsByNode = new TreeMap<>();
+    Call call = Call.createPost("/renewals", certificates, FILE_SYNC_TIME);
+    for (byte[] response : connections.sendToAll(call).values()) {
+      requestsByNode.putAll(ApiJson.readResponse(response, Renewals.class).textsByNode());
+    }
+    return new Renewals(requestsByNode);
   }
 
   public Administration setSafeguard(SafeguardRequest request) throws IOException {

@@ -64,7 +64,8 @@ final class PreparationDriver extends ChangeDriver {
       return;
     }
     Optional<String> inputLoss = preparation.findInputLoss();
-    if (inputLoss.isPresent() && (change.request() == null || !change.request().allowsInputLoss())) {
+    if (inputLoss.isPresent()
+        && (change.request() == null || !change.request().allowsInputLoss())) {
       abort(inputLoss.get());
       return;
     }

@@ -4,6 +4,7 @@ import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsParameters;
 import com.sun.net.httpserver.HttpsServer;
 import io.bumpless.protocol.api.OperatorService;
+import io.bumpless.protocol.api.Renewals;
 import io.bumpless.runtime.cluster.Cluster;
 import io.bumpless.runtime.cluster.ClusterFileStore;
 import io.bumpless.runtime.security.Credential;
@@ -12,6 +13,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLParameters;
 
@@ -42,6 +44,7 @@ public final class ApiServer implements AutoCloseable {
       InetSocketAddress address,
       ClusterFileStore store,
       Credential credential,
+      UnaryOperator<Renewals> renewalRelay,
       OperatorService service)
       throws IOException {
     origins = new ManagerOrigins(store.getCluster());
@@ -50,6 +53,7 @@ public final class ApiServer implements AutoCloseable {
     routes.addAll(StateRoutes.createRoutes(service));
     routes.addAll(StatusPage.createRoutes(origins));
     routes.add(ClusterFileRoutes.createRoute(store));
+    routes.add(ClusterFileRoutes.createRenewalRoute(renewalRelay));
     routes.add(Metrics.createRoute(service, credential));
     // Every certificate of the cluster may connect, so that a refusal can state its cause.
     SSLContext sslContext = credential.createSslContext(_ -> true);

@@ -2,13 +2,26 @@ package io.bumpless.node.http;
 
 import io.bumpless.protocol.api.ApiException;
 import io.bumpless.protocol.api.ClusterFiles;
+import io.bumpless.protocol.api.Renewals;
 import io.bumpless.protocol.http.ApiLimits;
 import io.bumpless.runtime.cluster.ClusterFileStore;
 import java.io.IOException;
+import java.util.function.UnaryOperator;
 
-/** The route by which a command exchanges the signed files with a manager, leader or not. */
+/**
+ * The routes by which a command exchanges what the authority signs with a manager, leader or not.
+ */
 final class ClusterFileRoutes {
   private ClusterFileRoutes() {}
+
+  /** {@code relay} takes certificates, and returns the requests that remain. */
+  static Route createRenewalRoute(UnaryOperator<Renewals> relay) {
+    return Route.of(
+        "POST",
+        ApiLimits.VERSION_PATH + "/renewals",
+        Permission.ADMINISTER,
+        request -> Response.ofJson(relay.apply(request.readJson(Renewals.class))));
+  }
 
   /** The authority's signature, and not the client's kind, authorizes an update. */
   static Route createRoute(ClusterFileStore store) {

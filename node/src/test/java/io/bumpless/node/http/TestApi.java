@@ -29,6 +29,7 @@ final class TestApi implements AutoCloseable {
             new ClusterFileStore(
                 directory.readCluster(), directory.getClusterFile(), credential, null),
             credential,
+            certificates -> certificates,
             manager.createService());
   }
 

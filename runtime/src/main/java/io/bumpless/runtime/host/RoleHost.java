@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -132,8 +133,13 @@ public final class RoleHost implements Executor, AutoCloseable {
     execute(
         () -> {
           var exchange = new ClusterFileExchange(environment, store, threads.connector());
-          roleLoop.setInterceptor(exchange::handleMessage);
+          roleLoop.addInterceptor(exchange::handleMessage);
         });
+  }
+
+  /** The role gets no message for which {@code interceptor} returns true, on the event loop. */
+  public void addInterceptor(BiPredicate<String, Message> interceptor) {
+    execute(() -> roleLoop.addInterceptor(interceptor));
   }
 
   /** Starts {@code role}, and returns once a node's port is open. */

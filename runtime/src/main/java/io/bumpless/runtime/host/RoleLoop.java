@@ -95,8 +95,8 @@ final class RoleLoop implements Scheduler {
   /**
    * The role gets no message for which {@code newInterceptor} returns true. Call it on the loop.
    */
-  void setInterceptor(BiPredicate<String, Message> newInterceptor) {
-    interceptor = newInterceptor;
+  void addInterceptor(BiPredicate<String, Message> newInterceptor) {
+    interceptor = newInterceptor.or(interceptor);
   }
 
   /** Passes a message to the role. Call it on the event loop. */

@@ -1,5 +1,8 @@
 package io.bumpless.runtime.security;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.bumpless.model.Sha256;
 import io.bumpless.model.file.DurableFiles;
 import java.io.IOException;
 import java.math.BigInteger;
@@ -9,22 +12,22 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
-import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.SecureRandom;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
-import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Date;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import org.bouncycastle.asn1.ASN1ObjectIdentifier;
 import org.bouncycastle.asn1.DERUTF8String;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x500.X500NameBuilder;
@@ -37,9 +40,12 @@ import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.asn1.x509.SubjectPublicKeyInfo;
 import org.bouncycastle.cert.X509v2CRLBuilder;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.bc.BcX509ExtensionUtils;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateHolder;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
-import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.IPAddress;
@@ -50,6 +56,9 @@ public final class CertificateAuthority {
   private static final Duration AUTHORITY_LIFETIME = Duration.ofDays(3_650);
   public static final Duration CREDENTIAL_LIFETIME = Duration.ofDays(365);
 
+  /** With less, {@link #CLOCK_TOLERANCE} would make a renewed certificate due at once. */
+  private static final Duration MIN_RENEWED_LIFETIME = Duration.ofDays(1);
+
   /** A new certificate is already valid on a machine whose clock is this far behind. */
   private static final Duration CLOCK_TOLERANCE = Duration.ofDays(1);
 
@@ -59,6 +68,9 @@ public final class CertificateAuthority {
   /** A certificate, with its hexadecimal serial number and ISO 8601 expiry. */
   public record IssuedCertificate(
       String name, Identity.Kind kind, String serial, String expiry, boolean isRevoked) {}
+
+  /** {@code text} is PEM. {@code isRepeated} if the same request has been answered before. */
+  public record RenewedCertificate(String text, boolean isRepeated) {}
 
   private final Path directory;
   private final KeyPair keys;
@@ -76,7 +88,7 @@ public final class CertificateAuthority {
       throw new IOException(directory + " already holds a certificate authority");
     }
     try {
-      KeyPair keys = generateKeys();
+      KeyPair keys = PemFiles.generateKeys();
       Instant expiry = Instant.now().plus(AUTHORITY_LIFETIME);
       writeFiles(
           directory,
@@ -115,24 +127,62 @@ public final class CertificateAuthority {
             .addRDN(BCStyle.CN, new DERUTF8String(identity.name()))
             .build();
     try {
-      KeyPair subjectKeys = generateKeys();
+      KeyPair subjectKeys = PemFiles.generateKeys();
       writeFiles(
           directory,
           subjectKeys,
           signCertificate(
               subject, subjectKeys.getPublic(), keys, expiry, hosts, identity.kind().isNode()));
       PemFiles.writeFile(
-          directory.resolve(PemFiles.AUTHORITY_FILE), "CERTIFICATE", certificate.getEncoded());
+          directory.resolve(PemFiles.AUTHORITY_FILE),
+          PemFiles.CERTIFICATE_LABEL,
+          certificate.getEncoded());
       Credential credential = Credential.readDirectory(directory);
-      String copyName = credential.certificate().getSerialNumber().toString(16) + ".pem";
-      PemFiles.writeFile(
-          this.directory.resolve(ISSUED_DIRECTORY).resolve(copyName),
-          "CERTIFICATE",
-          credential.certificate().getEncoded());
+      storeCopy(credential.certificate());
       return credential;
     } catch (GeneralSecurityException | OperatorCreationException e) {
       throw new IOException("cannot issue a credential for " + identity.name(), e);
     }
+  }
+
+  /**
+   * Certifies the new key in the {@link RenewalRequest} of {@code node}, with the subject, host
+   * names and lifetime of its predecessor.
+   *
+   * @throws CertificateException unless a certificate of that node that is valid and due signs it
+   */
+  public RenewedCertificate renewCertificate(String node, String requestText)
+      throws IOException, CertificateException {
+    RenewalRequest request = RenewalRequest.parseText(requestText);
+    X509Certificate predecessor = verifyRequest(node, request.serial(), requestText);
+    // Derived from the request, so that repeating it adds nothing to the list of certificates.
+    var serial =
+        new BigInteger(Sha256.computeHex(requestText.getBytes(UTF_8)).substring(0, 31), 16);
+    boolean isRepeated = Files.exists(getCopyFile(serial));
+    if (!isRepeated) {
+      Duration lifetime =
+          Duration.between(
+                  predecessor.getNotBefore().toInstant(), predecessor.getNotAfter().toInstant())
+              .minus(CLOCK_TOLERANCE);
+      var holder = new JcaX509CertificateHolder(predecessor);
+      var builder =
+          createBuilder(
+              holder.getSubject(),
+              request.newKey(),
+              serial,
+              Instant.now().plus(Collections.max(List.of(lifetime, MIN_RENEWED_LIFETIME))));
+      for (Object type : holder.getExtensionOIDs()) {
+        if (!type.equals(Extension.subjectKeyIdentifier)) {
+          builder.addExtension(holder.getExtension((ASN1ObjectIdentifier) type));
+        }
+      }
+      try {
+        storeCopy(PemFiles.parseCertificate(buildCertificate(builder, keys)));
+      } catch (OperatorCreationException e) {
+        throw new IOException("cannot renew the certificate of " + node, e);
+      }
+    }
+    return new RenewedCertificate(Files.readString(getCopyFile(serial)), isRepeated);
   }
 
   /**
@@ -216,15 +266,56 @@ public final class CertificateAuthority {
     return certificates;
   }
 
+  /** Returns true if the subject of {@code issued} has got an unrevoked certificate since. */
+  public boolean hasLaterCertificate(X509Certificate issued) throws IOException {
+    for (IssuedCertificate entry : listCertificates()) {
+      X509Certificate other =
+          PemFiles.readCertificate(getCopyFile(new BigInteger(entry.serial, 16)));
+      if (!entry.isRevoked
+          && other.getSubjectX500Principal().equals(issued.getSubjectX500Principal())
+          && other.getNotBefore().toInstant().isAfter(issued.getNotBefore().toInstant())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private X509Certificate verifyRequest(String node, BigInteger serial, String requestText)
+      throws IOException, CertificateException {
+    if (Files.notExists(getCopyFile(serial))) {
+      throw new CertificateException(
+          "this authority has no certificate with serial=" + serial.toString(16));
+    }
+    X509Certificate signer = PemFiles.readCertificate(getCopyFile(serial));
+    Identity identity = Identity.fromCertificate(signer);
+    if (!identity.kind().isNode()
+        || !identity.name().equals(node)
+        || !SignedText.isSignedBy(requestText, signer)) {
+      throw new CertificateException("no key of that node has signed it");
+    }
+    if (RevocationList.readFile(directory.resolve(RevocationList.FILE_NAME), certificate)
+        .containsKey(serial)) {
+      throw new CertificateException("its certificate is revoked");
+    }
+    signer.checkValidity();
+    if (!RenewalRequest.isDue(signer, Instant.now())) {
+      throw new CertificateException("its certificate is not due by this machine's clock");
+    }
+    return signer;
+  }
+
+  private void storeCopy(X509Certificate issued) throws IOException, CertificateException {
+    PemFiles.writeFile(
+        getCopyFile(issued.getSerialNumber()), PemFiles.CERTIFICATE_LABEL, issued.getEncoded());
+  }
+
+  private Path getCopyFile(BigInteger serial) {
+    return directory.resolve(ISSUED_DIRECTORY).resolve(serial.toString(16) + ".pem");
+  }
+
   private FileChannel openLockFile() throws IOException {
     return FileChannel.open(
         directory.resolve(".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-  }
-
-  private static KeyPair generateKeys() throws GeneralSecurityException {
-    KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
-    generator.initialize(new ECGenParameterSpec("secp256r1"));
-    return generator.generateKeyPair();
   }
 
   private static byte[] signCertificate(
@@ -236,12 +327,9 @@ public final class CertificateAuthority {
       boolean isServer)
       throws IOException, GeneralSecurityException, OperatorCreationException {
     boolean isAuthority = subject.equals(SUBJECT);
-    BigInteger serial = new BigInteger(127, new SecureRandom());
-    Date start = Date.from(Instant.now().minus(CLOCK_TOLERANCE));
     JcaX509ExtensionUtils extensions = new JcaX509ExtensionUtils();
     int usage = isAuthority ? KeyUsage.keyCertSign | KeyUsage.cRLSign : KeyUsage.digitalSignature;
-    var builder =
-        new JcaX509v3CertificateBuilder(SUBJECT, serial, start, Date.from(expiry), subject, key);
+    var builder = createBuilder(subject, key, new BigInteger(127, new SecureRandom()), expiry);
     if (!hosts.isEmpty()) {
       GeneralName[] names =
           hosts.stream()
@@ -261,15 +349,30 @@ public final class CertificateAuthority {
               : new KeyPurposeId[] {KeyPurposeId.id_kp_clientAuth};
       builder.addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes));
     }
-    return builder
+    builder
         .addExtension(Extension.basicConstraints, true, new BasicConstraints(isAuthority))
         .addExtension(Extension.keyUsage, true, new KeyUsage(usage))
         .addExtension(
-            Extension.subjectKeyIdentifier, false, extensions.createSubjectKeyIdentifier(key))
-        .addExtension(
             Extension.authorityKeyIdentifier,
             false,
-            extensions.createAuthorityKeyIdentifier(issuerKeys.getPublic()))
+            extensions.createAuthorityKeyIdentifier(issuerKeys.getPublic()));
+    return buildCertificate(builder, issuerKeys);
+  }
+
+  private static X509v3CertificateBuilder createBuilder(
+      X500Name subject, PublicKey key, BigInteger serial, Instant expiry) throws IOException {
+    Date start = Date.from(Instant.now().minus(CLOCK_TOLERANCE));
+    var keyInfo = SubjectPublicKeyInfo.getInstance(key.getEncoded());
+    return new X509v3CertificateBuilder(SUBJECT, serial, start, Date.from(expiry), subject, keyInfo)
+        .addExtension(
+            Extension.subjectKeyIdentifier,
+            false,
+            new BcX509ExtensionUtils().createSubjectKeyIdentifier(keyInfo));
+  }
+
+  private static byte[] buildCertificate(X509v3CertificateBuilder builder, KeyPair issuerKeys)
+      throws IOException, OperatorCreationException {
+    return builder
         .build(
             new JcaContentSignerBuilder(PemFiles.SIGNATURE_ALGORITHM)
                 .build(issuerKeys.getPrivate()))
@@ -279,7 +382,8 @@ public final class CertificateAuthority {
   private static void writeFiles(Path directory, KeyPair keys, byte[] certificate)
       throws IOException {
     PemFiles.writeFile(
-        directory.resolve(PemFiles.KEY_FILE), "PRIVATE KEY", keys.getPrivate().getEncoded());
-    PemFiles.writeFile(directory.resolve(PemFiles.CERTIFICATE_FILE), "CERTIFICATE", certificate);
+        directory.resolve(PemFiles.KEY_FILE), PemFiles.KEY_LABEL, keys.getPrivate().getEncoded());
+    PemFiles.writeFile(
+        directory.resolve(PemFiles.CERTIFICATE_FILE), PemFiles.CERTIFICATE_LABEL, certificate);
   }
 }

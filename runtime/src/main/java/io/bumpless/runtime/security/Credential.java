@@ -6,9 +6,11 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.PrivateKey;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateExpiredException;
 import java.security.cert.X509Certificate;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -29,6 +31,9 @@ import org.slf4j.LoggerFactory;
  * serial numbers. Every TLS context made from it follows {@link #reloadFiles}. It is thread-safe.
  */
 public final class Credential {
+  /** Commands warn of a certificate that expires within this time. */
+  public static final Duration EXPIRY_WARNING_TIME = Duration.ofDays(30);
+
   private static final Logger LOGGER = LoggerFactory.getLogger(Credential.class);
 
   private final Path directory;
@@ -169,6 +174,21 @@ public final class Credential {
     }
   }
 
+  CredentialFiles getFiles() {
+    return keyManager.getFiles();
+  }
+
+  /** Makes the successor of the current key durable, and then uses it. */
+  synchronized void storeRenewal(PrivateKey key, X509Certificate certificate)
+      throws IOException, CertificateException {
+    verifyCertificate(certificate);
+    if (!Identity.fromCertificate(certificate).equals(identity())) {
+      throw new CertificateException("the renewed certificate has another identity");
+    }
+    CredentialFiles.writeRenewal(directory, key, certificate);
+    reloadKey();
+  }
+
   private void reloadRevocations() throws IOException {
     if (detectChange(revocationFile)) {
       revokedSerials.addAll(RevocationList.readFile(revocationFile, authority()).keySet());
@@ -176,8 +196,7 @@ public final class Credential {
   }
 
   private void reloadKey() throws IOException, CertificateException {
-    if (PemFiles.readCertificate(directory.resolve(PemFiles.CERTIFICATE_FILE))
-        .equals(certificate())) {
+    if (CredentialFiles.readCertificate(directory).equals(certificate())) {
       return;
     }
     CredentialFiles files = CredentialFiles.readDirectory(directory);

@@ -18,11 +18,13 @@ record CredentialFiles(
     if (!Files.isDirectory(directory)) {
       throw new IOException("there is no credential at " + directory);
     }
-    X509Certificate certificate =
-        PemFiles.readCertificate(directory.resolve(PemFiles.CERTIFICATE_FILE));
+    Path renewalFile = getRenewalFile(directory);
+    boolean isRenewed = Files.exists(renewalFile);
+    X509Certificate certificate = readCertificate(directory);
     X509Certificate authority =
         PemFiles.readCertificate(directory.resolve(PemFiles.AUTHORITY_FILE));
-    PrivateKey key = PemFiles.readKey(directory.resolve(PemFiles.KEY_FILE));
+    PrivateKey key =
+        PemFiles.readKey(isRenewed ? renewalFile : directory.resolve(PemFiles.KEY_FILE));
     try {
       Signature signature = Signature.getInstance(PemFiles.SIGNATURE_ALGORITHM);
       signature.initSign(key);
@@ -37,6 +39,31 @@ record CredentialFiles(
     } catch (GeneralSecurityException e) {
       throw new IOException(directory + ": " + e.getMessage(), e);
     }
+  }
+
+  /** Returns the renewed certificate, if there is one, and otherwise the issued one. */
+  static X509Certificate readCertificate(Path directory) throws IOException {
+    Path renewalFile = getRenewalFile(directory);
+    return PemFiles.readCertificate(
+        Files.exists(renewalFile) ? renewalFile : directory.resolve(PemFiles.CERTIFICATE_FILE));
+  }
+
+  /** One file has both parts, so that a crash cannot separate them. */
+  static void writeRenewal(Path directory, PrivateKey key, X509Certificate certificate)
+      throws IOException, CertificateException {
+    PemFiles.writeText(
+        getRenewalFile(directory),
+        PemFiles.formatText(PemFiles.CERTIFICATE_LABEL, certificate.getEncoded())
+            + PemFiles.formatText(PemFiles.KEY_LABEL, key.getEncoded()));
+  }
+
+  /**
+   * The name has the issued certificate's serial number. So a rotation overrides a renewal, but
+   * copying the issued files again does not.
+   */
+  private static Path getRenewalFile(Path directory) throws IOException {
+    X509Certificate issued = PemFiles.readCertificate(directory.resolve(PemFiles.CERTIFICATE_FILE));
+    return directory.resolve("renewal-" + issued.getSerialNumber().toString(16) + ".pem");
   }
 
   String getAlias() {

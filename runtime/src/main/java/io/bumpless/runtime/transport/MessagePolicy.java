@@ -9,6 +9,7 @@ import io.bumpless.protocol.GatewayReport;
 import io.bumpless.protocol.LineageMessage;
 import io.bumpless.protocol.ManagerPeerMessage;
 import io.bumpless.protocol.Message;
+import io.bumpless.protocol.RenewalMessage;
 import io.bumpless.protocol.ResultPeerMessage;
 import io.bumpless.protocol.StreamMessage;
 import io.bumpless.protocol.SubstationReply;
@@ -51,6 +52,8 @@ final class MessagePolicy {
       case ClusterFileMessage.Request _ -> receiver.isNode();
       case ClusterFileMessage.Offer _ -> sender.isNode() && receiver == Kind.MANAGER;
       case ClusterFileMessage.Files _ -> sender.isNode();
+      case RenewalMessage.Request _ -> sender.isNode() && receiver == Kind.MANAGER;
+      case RenewalMessage.Certificate _ -> sender == Kind.MANAGER && receiver.isNode();
       case GatewayReport _ -> sender == Kind.GATEWAY && receiver == Kind.MANAGER;
     };
   }

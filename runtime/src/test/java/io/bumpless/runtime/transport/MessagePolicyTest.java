@@ -11,6 +11,7 @@ import io.bumpless.protocol.GatewayReport;
 import io.bumpless.protocol.LineageMessage;
 import io.bumpless.protocol.ManagerPeerMessage;
 import io.bumpless.protocol.Message;
+import io.bumpless.protocol.RenewalMessage;
 import io.bumpless.protocol.ResultPeerMessage;
 import io.bumpless.protocol.StreamMessage;
 import io.bumpless.protocol.SubstationReply;
@@ -41,6 +42,8 @@ class MessagePolicyTest {
           Map.entry(LineageMessage.LastInput.class, "GATEWAY>MANAGER"),
           Map.entry(AssignmentMessage.Update.class, "MANAGER>(GATEWAY|WORKER)"),
           Map.entry(AssignmentMessage.MissingBase.class, "(GATEWAY|WORKER)>MANAGER"),
+          Map.entry(RenewalMessage.Request.class, NODE + ">MANAGER"),
+          Map.entry(RenewalMessage.Certificate.class, "MANAGER>" + NODE),
           Map.entry(ClusterFileMessage.Offer.class, NODE + ">MANAGER"),
           Map.entry(ClusterFileMessage.Request.class, ".*>" + NODE),
           Map.entry(ClusterFileMessage.Files.class, NODE + ">.*"),
