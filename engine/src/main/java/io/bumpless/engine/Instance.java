@@ -39,6 +39,7 @@ public final class Instance {
   private final BoundComponent component;
   private final ComponentProfile profile;
   private final long definitionHash;
+  private final boolean hasLongPeriod;
   private @Nullable StepContext ownContext;
   private @Nullable State lastSteppedState;
   private @Nullable Throwable lastFailure;
@@ -102,6 +103,7 @@ public final class Instance {
     checkGrowableTables(component.getLayout());
     profile = component.createProfile();
     definitionHash = computeHash(source.definition());
+    hasLongPeriod = source.definition().rate().hasLongPeriod();
   }
 
   /** Returns an instance of an ordinary class, for tests: its code has no execution budget. */
@@ -214,11 +216,12 @@ public final class Instance {
 
   /** Starts to convert {@code state}, which keeps running, to this instance's format. */
   public Migration startMigration(State state) {
-    return new Migration(this, state.getTables());
+    return new Migration(this, state);
   }
 
   /**
-   * Computes the output of {@code tick}. A step that fails leaves the tables unchanged.
+   * Computes the output of {@code tick}, which is absent between the release ticks of a slow
+   * component. A step that fails leaves the tables unchanged.
    *
    * @param inputs the inputs, then the delayed inputs
    * @param output becomes a view that is valid until the next step of this instance
@@ -231,6 +234,10 @@ public final class Instance {
 
   /** Like the other overload, but {@code output} is valid until the next use of {@code context}. */
   public void step(StepContext context, State state, long tick, Value[] inputs, Value output) {
+    if (hasLongPeriod && !getDefinition().rate().isReleaseTick(tick)) {
+      output.setMarker(ValueKind.ABSENT);
+      return;
+    }
     if (state.getBackoff().isActive() && state.getBackoff().definitionHash() != definitionHash) {
       state.setBackoff(Backoff.NONE);
     }

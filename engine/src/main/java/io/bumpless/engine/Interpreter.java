@@ -7,7 +7,9 @@ import io.bumpless.engine.loader.ComponentCode;
 import io.bumpless.engine.memory.FreedMemory;
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.ComponentSpec;
+import io.bumpless.model.HeldValue;
 import io.bumpless.model.Network;
+import io.bumpless.model.StepRate;
 import io.bumpless.model.SubstationSpec;
 import io.bumpless.model.Timing;
 import io.bumpless.model.Value;
@@ -19,7 +21,9 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -30,30 +34,68 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Interpreter implements AutoCloseable {
   private final Function<ComponentDefinition, ComponentCode> codeProvider;
-  private final Value absent = new Value();
+
   private final Map<String, Value> sensorInputs = new LinkedHashMap<>();
   private final Map<String, Value> commands = new HashMap<>();
 
   /** In topological order. */
   private Map<String, Node> nodes = new LinkedHashMap<>();
 
+  private Set<String> heldNames = Set.of();
+
+  /** The first of the consecutive ticks up to {@link #lastTick}. */
+  private long firstTick;
+
   private long lastTick = Long.MIN_VALUE;
 
   /** One lifetime of a component name. */
   private static final class Node {
     final Value output = new Value();
-    final Value previousOutput = new Value();
+
+    /** The sealed form of each output that delayed consumers have yet to see, by its due tick. */
+    final NavigableMap<Long, byte[]> dueOutputs = new TreeMap<>();
+
     Instance instance;
     State state;
     Value[] inputs = new Value[0];
-    boolean hasDelayedConsumer;
+    HeldInputs heldInputs;
 
     Node(Instance instance) {
       this.instance = instance;
+      heldInputs = new HeldInputs(instance.getDefinition(), Set.of());
       state = instance.createState().runToCompletion();
     }
 
+    StepRate getRate() {
+      return instance.getDefinition().rate();
+    }
+
+    /** The output of a fast component stays in {@link #output} until it is due. */
+    byte @Nullable [] findDueOutput(long tick, long lastTick) {
+      if (getRate().hasLongPeriod()) {
+        return dueOutputs.get(tick);
+      }
+      return tick == lastTick + 1 && output.kind() == ValueKind.PRESENT
+          ? output.copyPayload()
+          : null;
+    }
+
+    void runStep(long tick) {
+      heldInputs.updateInputs(state, tick, inputs);
+      instance.step(state, tick, inputs, output);
+      if (getRate().hasLongPeriod()) {
+        dueOutputs.headMap(tick, true).clear();
+        if (output.kind() == ValueKind.PRESENT) {
+          dueOutputs.put(tick + getRate().latencyTicks(), HeldValue.encode(tick, output));
+        }
+      }
+    }
+
     void swapInstance(Instance successor) {
+      if (getRate().hasLongPeriod() != successor.getDefinition().rate().hasLongPeriod()) {
+        output.setMarker(ValueKind.ABSENT);
+        dueOutputs.clear();
+      }
       instance = successor;
       if (!successor.needsMigration(state)) {
         return;
@@ -79,6 +121,12 @@ public final class Interpreter implements AutoCloseable {
    * @throws ComponentException if a definition cannot be loaded; only {@link #close} may follow
    */
   public void switchNetwork(Network network) {
+    switchNetwork(network, network.findHeldNames());
+  }
+
+  /** Like the other overload, for a part of a network that has {@code newHeldNames}. */
+  public void switchNetwork(Network network, Set<String> newHeldNames) {
+    heldNames = newHeldNames;
     Set<String> names = new HashSet<>();
     for (ComponentSpec component : network.components()) {
       ComponentDefinition definition = component.definition();
@@ -116,8 +164,8 @@ public final class Interpreter implements AutoCloseable {
   /**
    * Steps a part of a larger network, or one that starts in the middle of its history.
    *
-   * @param recordedOutputs returns a producer's output of the previous tick, or null; asked where
-   *     this interpreter has not computed it
+   * @param recordedOutputs returns what gateways have sealed for a delayed input, or null; asked
+   *     where this interpreter has not computed it
    */
   public void runTick(
       long tick,
@@ -127,23 +175,30 @@ public final class Interpreter implements AutoCloseable {
     for (Map.Entry<String, Value> input : sensorInputs.entrySet()) {
       setPayload(input.getValue(), payloads.apply(input.getKey()));
     }
-    for (Node node : nodes.values()) {
-      if (node.hasDelayedConsumer) {
-        boolean isPresent = tick == lastTick + 1 && node.output.kind() == ValueKind.PRESENT;
-        setPayload(node.previousOutput, isPresent ? node.output.copyPayload() : null);
-      }
-    }
+    firstTick = tick == lastTick + 1 ? firstTick : tick;
+    Map<String, byte[]> sealedPayloads = new HashMap<>();
     for (Node node : nodes.values()) {
       ComponentDefinition definition = node.instance.getDefinition();
       int inputIndex = definition.inputs().size();
       for (String producer : definition.delayedInputs()) {
         boolean isAbsent = isLinkAbsent.test(producer, definition.name());
-        node.inputs[inputIndex++] =
-            isAbsent ? absent : getDelayedInput(producer, tick, recordedOutputs);
+        setPayload(
+            node.inputs[inputIndex++],
+            isAbsent
+                ? null
+                : sealedPayloads.computeIfAbsent(
+                    producer, _ -> findSealedPayload(producer, tick, recordedOutputs)));
       }
-      node.instance.step(node.state, tick, node.inputs, node.output);
     }
+    nodes.values().forEach(node -> node.runStep(tick));
     lastTick = tick;
+  }
+
+  /**
+   * Returns what gateways seal for {@code producer} into {@code tick}, the next to run, or null.
+   */
+  public byte @Nullable [] findDueOutput(String producer, long tick) {
+    return getNode(producer).findDueOutput(tick, lastTick);
   }
 
   /** Returns the output of {@code component} at the last tick, valid until the next. */
@@ -192,14 +247,21 @@ public final class Interpreter implements AutoCloseable {
     FreedMemory.release(Long.MAX_VALUE);
   }
 
-  private Value getDelayedInput(
+  private byte @Nullable [] findSealedPayload(
       String producer, long tick, Function<String, byte @Nullable []> recordedOutputs) {
-    if (tick == lastTick + 1 && nodes.containsKey(producer)) {
-      return getNode(producer).previousOutput;
+    if (!nodes.containsKey(producer) || tick == firstTick) {
+      return recordedOutputs.apply(producer);
+    }
+    byte[] computed = findDueOutput(producer, tick);
+    if (computed != null || !heldNames.contains(producer)) {
+      return computed;
     }
     Value recorded = new Value();
     setPayload(recorded, recordedOutputs.apply(producer));
-    return recorded;
+    return recorded.kind() == ValueKind.PRESENT
+            && HeldValue.decode(recorded).originTick() < firstTick
+        ? recorded.array()
+        : null;
   }
 
   private Instance loadInstance(ComponentDefinition definition, Timing timing) {
@@ -246,11 +308,10 @@ public final class Interpreter implements AutoCloseable {
         Value sensorInput = sensorInputs.get(input);
         node.inputs[inputIndex++] = sensorInput != null ? sensorInput : getOutput(input);
       }
-      for (String producer : definition.delayedInputs()) {
-        if (nodes.containsKey(producer)) {
-          getNode(producer).hasDelayedConsumer = true;
-        }
+      while (inputIndex < node.inputs.length) {
+        node.inputs[inputIndex++] = new Value();
       }
+      node.heldInputs = new HeldInputs(definition, heldNames);
     }
   }
 

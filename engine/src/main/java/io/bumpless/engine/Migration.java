@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Migration extends ReferenceCounted implements TableSet.WriteObserver {
   private final Instance successor;
+  private final State sourceState;
   private final TableSet source;
   private final long[] initialRecordCounts;
 
@@ -39,10 +40,12 @@ public final class Migration extends ReferenceCounted implements TableSet.WriteO
   private long observedStepCount;
   private boolean isFinished;
 
-  Migration(Instance successor, TableSet source) {
+  Migration(Instance successor, State sourceState) {
+    this.sourceState = sourceState;
+    source = sourceState.getTables();
     source.addReference();
     this.successor = successor;
-    this.source = source;
+
     initialRecordCounts = source.getRecordCounts();
     observedStepCount = source.getStepCount();
     source.addObserver(this);
@@ -166,7 +169,9 @@ public final class Migration extends ReferenceCounted implements TableSet.WriteO
         tables.add(converter.getTarget());
       }
       isFinished = true;
-      return new State(new TableSet(successor.getLayout(), tables), Backoff.NONE);
+      State converted = new State(new TableSet(successor.getLayout(), tables), Backoff.NONE);
+      converted.setHeldValues(sourceState.getHeldValues());
+      return converted;
     } finally {
       dropReference();
     }

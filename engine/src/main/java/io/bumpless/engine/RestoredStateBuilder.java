@@ -44,7 +44,13 @@ final class RestoredStateBuilder extends StateBuilder {
     int sizeBytes = Math.min(bytes.remaining(), header.length - offset);
     bytes.get(header, offset, sizeBytes);
     if (offset + sizeBytes == ImageHeader.PREFIX_BYTES) {
-      header = Arrays.copyOf(header, ImageHeader.decodeSize(header));
+      int headerBytes = ImageHeader.decodeSize(header);
+      if (headerBytes > getTotalBytes()) {
+        throw new IllegalArgumentException(
+            "it is incomplete: the header size %d exceeds its %d bytes"
+                .formatted(headerBytes, getTotalBytes()));
+      }
+      header = Arrays.copyOf(header, headerBytes);
     } else if (offset + sizeBytes == header.length) {
       ImageHeader decoded = ImageHeader.decode(header);
       long describedBytes = header.length + decoded.getBodyBytes();

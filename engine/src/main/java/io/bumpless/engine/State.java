@@ -4,7 +4,10 @@ import io.bumpless.engine.state.Backoff;
 import io.bumpless.engine.state.ImageHeader;
 import io.bumpless.engine.state.SnapshotPolicy;
 import io.bumpless.engine.state.TableSet;
+import io.bumpless.model.HeldValue;
+import java.util.Collections;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.stream.LongStream;
 
 /**
@@ -18,6 +21,7 @@ public final class State implements AutoCloseable {
   private final TableSet tables;
   private Backoff backoff;
   private long historyHash;
+  private SortedMap<String, HeldValue> heldValues = Collections.emptySortedMap();
 
   State(TableSet tables, Backoff backoff) {
     this.tables = tables;
@@ -64,6 +68,15 @@ public final class State implements AutoCloseable {
     this.historyHash = historyHash;
   }
 
+  /** Returns the values that {@link HeldInputs} keeps, by input name. The map never changes. */
+  public SortedMap<String, HeldValue> getHeldValues() {
+    return heldValues;
+  }
+
+  void setHeldValues(SortedMap<String, HeldValue> heldValues) {
+    this.heldValues = heldValues;
+  }
+
   /** Returns an image of the current content. Call it between steps. */
   public Snapshot openSnapshot() {
     return getSizeBytes() <= MAX_COPIED_BYTES
@@ -91,7 +104,8 @@ public final class State implements AutoCloseable {
   }
 
   private byte[] encodeHeader() {
-    return new ImageHeader(tables.getLayout(), tables.getRecordCounts(), backoff, historyHash)
+    return new ImageHeader(
+            tables.getLayout(), tables.getRecordCounts(), backoff, historyHash, heldValues)
         .encode();
   }
 

@@ -72,6 +72,7 @@ public abstract sealed class StateBuilder extends ReferenceCounted
     dropReference();
     State state = new State(tableSet, completeHeader.backoff());
     state.setHistoryHash(completeHeader.historyHash());
+    state.setHeldValues(completeHeader.heldValues());
     return state;
   }
 

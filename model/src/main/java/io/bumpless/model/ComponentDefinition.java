@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param artifactSha256 lowercase hexadecimal hash of the JAR that provides {@code type}; null for
  *     a built-in type
  * @param inputs components or substations, read at the same tick
- * @param delayedInputs components, read at the previous tick
+ * @param delayedInputs components, read at the previous tick, or held if they are slow
  * @param wcetUs declared worst-case execution time of one step
  * @param params scalar values as text, and lists or maps as JSON text
  * @param semanticsVersion the {@link SemanticsVersion} under which the component runs
@@ -27,7 +27,10 @@ public record ComponentDefinition(
     SortedMap<String, String> params,
     FailedInputPolicy onFailedInput,
     boolean stepWhenAbsent,
-    @Since(4) int semanticsVersion) {
+    @Since(4) int semanticsVersion,
+    @Since(4) StepRate rate) {
+
+  private static final StepRate NO_RATE = new StepRate(0, 0, 0);
 
   /** What a component does at a tick for which one of its inputs failed. */
   public enum FailedInputPolicy {
@@ -37,7 +40,14 @@ public record ComponentDefinition(
     ABSENT
   }
 
-  /** Creates a definition with the current semantics. */
+  /** Stored data and API requests without a rate stand for a step at every tick. */
+  public ComponentDefinition {
+    if (rate == null || rate.equals(NO_RATE)) {
+      rate = StepRate.EVERY_TICK;
+    }
+  }
+
+  /** Creates a definition with the current semantics that steps at every tick. */
   public ComponentDefinition(
       String name,
       String type,
@@ -60,7 +70,29 @@ public record ComponentDefinition(
         params,
         onFailedInput,
         stepWhenAbsent,
-        SemanticsVersion.CURRENT);
+        SemanticsVersion.CURRENT,
+        StepRate.EVERY_TICK);
+  }
+
+  /** Returns the declared time per tick, averaged over a period and rounded up. */
+  public long computeMeanStepUs() {
+    return Math.ceilDiv(wcetUs, rate.periodTicks());
+  }
+
+  public ComponentDefinition withRate(StepRate newRate) {
+    return new ComponentDefinition(
+        name,
+        type,
+        artifactSha256,
+        version,
+        inputs,
+        delayedInputs,
+        wcetUs,
+        params,
+        onFailedInput,
+        stepWhenAbsent,
+        semanticsVersion,
+        newRate);
   }
 
   public ComponentDefinition withSemanticsVersion(int newSemanticsVersion) {
@@ -75,7 +107,8 @@ public record ComponentDefinition(
         params,
         onFailedInput,
         stepWhenAbsent,
-        newSemanticsVersion);
+        newSemanticsVersion,
+        rate);
   }
 
   public ComponentDefinition withArtifact(String sha256) {
@@ -90,7 +123,8 @@ public record ComponentDefinition(
         params,
         onFailedInput,
         stepWhenAbsent,
-        semanticsVersion);
+        semanticsVersion,
+        rate);
   }
 
   public ComponentDefinition withInputsOf(ComponentDefinition source) {
@@ -105,7 +139,8 @@ public record ComponentDefinition(
         params,
         onFailedInput,
         stepWhenAbsent,
-        semanticsVersion);
+        semanticsVersion,
+        rate);
   }
 
   public ComponentDefinition withParams(SortedMap<String, String> newParams) {
@@ -120,6 +155,7 @@ public record ComponentDefinition(
         newParams,
         onFailedInput,
         stepWhenAbsent,
-        semanticsVersion);
+        semanticsVersion,
+        rate);
   }
 }

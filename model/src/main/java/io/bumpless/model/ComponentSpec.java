@@ -12,6 +12,10 @@ public record ComponentSpec(ComponentDefinition definition, int replicas, List<S
     return definition.name();
   }
 
+  public boolean hasLongPeriod() {
+    return definition.rate().hasLongPeriod();
+  }
+
   ComponentSpec withCurrentSemantics() {
     return new ComponentSpec(
         definition.withSemanticsVersion(SemanticsVersion.CURRENT), replicas, nodes);

@@ -4,6 +4,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The whole desired control network, as a network file states it. */
@@ -18,6 +19,14 @@ public record Network(
             components.stream().map(ComponentSpec::name))
         .filter(name -> !names.add(name))
         .findFirst();
+  }
+
+  /** Returns the names whose delayed consumers get a {@link HeldValue}. */
+  public Set<String> findHeldNames() {
+    return components.stream()
+        .filter(ComponentSpec::hasLongPeriod)
+        .map(ComponentSpec::name)
+        .collect(Collectors.toSet());
   }
 
   /** Returns this network with {@link SemanticsVersion#CURRENT} in every definition. */

@@ -34,6 +34,10 @@ public final class Provenance {
     if (definition.semanticsVersion() != SemanticsVersion.INITIAL) {
       text.append(definition.semanticsVersion());
     }
+    if (definition.rate().hasLongPeriod()) {
+      StepRate rate = definition.rate();
+      text.append(";" + rate.periodTicks() + ":" + rate.phaseTicks() + ":" + rate.latencyTicks());
+    }
     String sha256 = Sha256.computeHex(text.toString().getBytes(StandardCharsets.UTF_8));
     return HexFormat.fromHexDigitsToLong(sha256, 0, 2 * Long.BYTES);
   }

@@ -10,12 +10,16 @@ import java.util.Arrays;
 public final class Value {
   public static final int MAX_PAYLOAD_BYTES = 1 << 20;
 
+  /** The {@link #originTick} of anything but a {@link HeldValue}. */
+  public static final long NOT_HELD = Long.MIN_VALUE;
+
   private static final byte[] EMPTY = new byte[0];
 
   private ValueKind kind = ValueKind.ABSENT;
   private byte[] array = EMPTY;
   private int offset;
   private int length;
+  private long originTick = NOT_HELD;
 
   /** Makes this a view of {@code length} bytes of {@code array}, without copying them. */
   public void wrap(ValueKind kind, byte[] array, int offset, int length) {
@@ -23,6 +27,7 @@ public final class Value {
     this.array = array;
     this.offset = offset;
     this.length = length;
+    originTick = NOT_HELD;
   }
 
   /** Makes this a value of {@code kind} with no payload. */
@@ -46,6 +51,14 @@ public final class Value {
     return length;
   }
 
+  public long originTick() {
+    return originTick;
+  }
+
+  void setOriginTick(long originTick) {
+    this.originTick = originTick;
+  }
+
   public byte[] copyPayload() {
     return Arrays.copyOfRange(array, offset, offset + length);
   }
@@ -54,6 +67,7 @@ public final class Value {
   public Value createCopy() {
     Value copy = new Value();
     copy.wrap(kind, copyPayload(), 0, length);
+    copy.originTick = originTick;
     return copy;
   }
 

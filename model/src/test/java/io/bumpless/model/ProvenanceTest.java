@@ -39,6 +39,7 @@ class ProvenanceTest {
             new TreeMap<>(params),
             ComponentDefinition.FailedInputPolicy.FAIL,
             false,
-            SemanticsVersion.INITIAL));
+            SemanticsVersion.INITIAL,
+            StepRate.EVERY_TICK));
   }
 }

@@ -117,9 +117,21 @@ public record WorkerAssignment(
    *
    * @param definition null if the epoch removes the component
    * @param inputStreamIds the stream of each input, then the sealed stream of each delayed input
+   * @param heldInputs the delayed inputs whose sealed streams have a {@link
+   *     io.bumpless.model.HeldValue}
    */
   public record Revision(
-      long epoch, @Nullable ComponentDefinition definition, List<Integer> inputStreamIds) {}
+      long epoch,
+      @Nullable ComponentDefinition definition,
+      List<Integer> inputStreamIds,
+      @Since(4) List<String> heldInputs) {
+
+    /** Creates a revision without held inputs. */
+    public Revision(
+        long epoch, @Nullable ComponentDefinition definition, List<Integer> inputStreamIds) {
+      this(epoch, definition, inputStreamIds, List.of());
+    }
+  }
 
   /**
    * What a dispute asks of the replicas of one component. They step no tick after {@code tick}, and

@@ -11,6 +11,15 @@ public interface Step {
   /** Returns one input, in the order of {@link Setup#getInputNames}. */
   Input getInput(int inputIndex);
 
+  /**
+   * Returns how many ticks ago an input was produced: 0 for one of {@code inputs}, 1 for an
+   * ordinary delayed input, and for a held value the ticks since the tick whose inputs produced it.
+   * For an absent input it is {@link Long#MAX_VALUE}, so that it exceeds every limit.
+   */
+  default long getInputAgeTicks(int inputIndex) {
+    return getInput(inputIndex).isPresent() ? 0 : Long.MAX_VALUE;
+  }
+
   /** Returns the output, which is an empty payload unless the step allocates it. */
   Output getOutput();
 

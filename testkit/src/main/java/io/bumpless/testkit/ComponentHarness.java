@@ -5,6 +5,8 @@ import io.bumpless.engine.Rehearsal;
 import io.bumpless.engine.State;
 import io.bumpless.engine.StateImages;
 import io.bumpless.engine.memory.FreedMemory;
+import io.bumpless.model.ComponentDefinition;
+import io.bumpless.model.HeldValue;
 import io.bumpless.model.Value;
 import io.bumpless.model.ValueKind;
 import java.lang.management.ManagementFactory;
@@ -12,7 +14,9 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +32,7 @@ public final class ComponentHarness implements AutoCloseable {
   private static final int MAX_RETAINED_TICKS = 16;
 
   private final Deque<Rehearsal.TickInputs> recentTicks = new ArrayDeque<>();
+  private final Map<String, HeldValue> heldValues = new HashMap<>();
   private Instance instance;
   private State state;
   private long nextTick;
@@ -40,6 +45,19 @@ public final class ComponentHarness implements AutoCloseable {
 
   public void setNextTick(long tick) {
     nextTick = tick;
+  }
+
+  /**
+   * Gives the delayed input {@code name} a held value, which is {@code ageTicks} old at the next
+   * tick. Each step whose payload for that input is null reads it.
+   */
+  public void setHeldInput(String name, byte[] payload, long ageTicks) {
+    List<String> delayedInputs = instance.getDefinition().delayedInputs();
+    if (!delayedInputs.contains(name)) {
+      throw new IllegalArgumentException(
+          "name=" + name + " is not among delayed_inputs=" + delayedInputs);
+    }
+    heldValues.put(name, new HeldValue(nextTick - ageTicks, payload.clone()));
   }
 
   /** Returns the alarm that the last step raised, or null. */
@@ -55,7 +73,8 @@ public final class ComponentHarness implements AutoCloseable {
    * Runs the next tick, which must not fail.
    *
    * @param payloads each input, then each delayed input; null for an absent one
-   * @return the output, or null if the component did not step because its inputs were absent
+   * @return the output, or null if the component did not step because its inputs were absent, or
+   *     because the tick is not at the phase of its period
    */
   public byte @Nullable [] step(byte[] @Nullable ... payloads) {
     Value[] inputs = toValues(payloads == null ? new byte[1][] : payloads);
@@ -77,10 +96,12 @@ public final class ComponentHarness implements AutoCloseable {
       throw new AssertionError(
           "the step at tick " + tick + " failed: " + instance.getLastFailure());
     }
-    if (recentTicks.size() == MAX_RETAINED_TICKS) {
+    if (instance.getDefinition().rate().isReleaseTick(tick)) {
+      recentTicks.addLast(new Rehearsal.TickInputs(tick, inputs));
+    }
+    if (recentTicks.size() > MAX_RETAINED_TICKS) {
       recentTicks.removeFirst();
     }
-    recentTicks.addLast(new Rehearsal.TickInputs(tick, inputs));
     return output.kind() == ValueKind.PRESENT ? output.copyPayload() : null;
   }
 
@@ -101,6 +122,7 @@ public final class ComponentHarness implements AutoCloseable {
     }
     instance = successor;
     recentTicks.clear();
+    heldValues.keySet().retainAll(successor.getDefinition().delayedInputs());
   }
 
   /**
@@ -140,6 +162,14 @@ public final class ComponentHarness implements AutoCloseable {
         inputs[i].wrap(ValueKind.PRESENT, payloads[i].clone(), 0, payloads[i].length);
       }
     }
+    ComponentDefinition definition = instance.getDefinition();
+    heldValues.forEach(
+        (name, held) -> {
+          int index = definition.inputs().size() + definition.delayedInputs().indexOf(name);
+          if (payloads[index] == null) {
+            held.exposeAs(inputs[index]);
+          }
+        });
     return inputs;
   }
 }

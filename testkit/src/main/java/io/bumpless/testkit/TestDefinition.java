@@ -4,6 +4,7 @@ import io.bumpless.engine.Instance;
 import io.bumpless.engine.loader.ComponentCode;
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.SemanticsVersion;
+import io.bumpless.model.StepRate;
 import io.bumpless.sdk.ComponentType;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -24,6 +25,7 @@ public final class TestDefinition {
   private List<String> delayedInputs = List.of();
   private long wcetUs = 1000;
   private boolean stepWhenAbsent;
+  private StepRate rate = StepRate.EVERY_TICK;
   private int semanticsVersion = SemanticsVersion.CURRENT;
 
   private TestDefinition(String typeName, Function<ComponentDefinition, Instance> loader) {
@@ -75,6 +77,16 @@ public final class TestDefinition {
     return this;
   }
 
+  /** Sets {@code period_ticks} and {@code phase_ticks}; the default is a step at every tick. */
+  public TestDefinition setPeriod(int periodTicks, int phaseTicks) {
+    if (phaseTicks < 0 || phaseTicks >= periodTicks) {
+      throw new IllegalArgumentException(
+          "phaseTicks=%d is outside [0, periodTicks=%d)".formatted(phaseTicks, periodTicks));
+    }
+    rate = new StepRate(periodTicks, phaseTicks, periodTicks);
+    return this;
+  }
+
   public TestDefinition setStepWhenAbsent(boolean stepWhenAbsent) {
     this.stepWhenAbsent = stepWhenAbsent;
     return this;
@@ -105,6 +117,7 @@ public final class TestDefinition {
             new TreeMap<>(parameters),
             ComponentDefinition.FailedInputPolicy.FAIL,
             stepWhenAbsent,
-            semanticsVersion));
+            semanticsVersion,
+            rate));
   }
 }

@@ -304,7 +304,7 @@ public final class BoundComponent {
       objects.releaseLeak(log);
       bytesUntilLeakCheck = objects.getCurrent().leakDetector().drawIntervalBytes();
     }
-    context.reset(tick, inputs, inputCount, log);
+    context.reset(tick, inputs, inputCount, sameTickInputCount, log);
     // Storing a reference makes the next collection scan this object, even if it is the same.
     if (stepTables != tables) {
       stepTables = tables;

@@ -19,7 +19,9 @@ public final class StepContext implements Step {
   private final OutputBuffer output = new OutputBuffer();
   private final UndoLog undoLog = new UndoLog();
   private ByteView[] inputs = {};
+  private Value[] values = {};
   private int inputCount;
+  private int sameTickInputCount;
   private long tick;
   private @Nullable ComponentLog log;
   private @Nullable String alarm;
@@ -27,7 +29,12 @@ public final class StepContext implements Step {
   /**
    * Starts a step on the first {@code inputCount} of {@code values}. Without a log, it is silent.
    */
-  void reset(long tick, Value[] values, int inputCount, @Nullable ComponentLog log) {
+  void reset(
+      long tick,
+      Value[] values,
+      int inputCount,
+      int sameTickInputCount,
+      @Nullable ComponentLog log) {
     if (inputCount > inputs.length) {
       // A component that has kept an input must not depend on which others share this context.
       inputs =
@@ -36,7 +43,9 @@ public final class StepContext implements Step {
               .toArray(ByteView[]::new);
     }
     this.tick = tick;
+    this.values = values;
     this.inputCount = inputCount;
+    this.sameTickInputCount = sameTickInputCount;
     this.log = log;
     alarm = null;
     for (int i = 0; i < inputCount; i++) {
@@ -67,6 +76,18 @@ public final class StepContext implements Step {
   @Override
   public Input getInput(int inputIndex) {
     return inputs[Objects.checkIndex(inputIndex, inputCount)];
+  }
+
+  @Override
+  public long getInputAgeTicks(int inputIndex) {
+    if (!getInput(inputIndex).isPresent()) {
+      return Long.MAX_VALUE;
+    }
+    long originTick = values[inputIndex].originTick();
+    if (originTick != Value.NOT_HELD) {
+      return tick - originTick;
+    }
+    return inputIndex < sameTickInputCount ? 0 : 1;
   }
 
   @Override

@@ -1,10 +1,15 @@
 package io.bumpless.engine.state;
 
+import io.bumpless.model.HeldValue;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
 import java.util.zip.Checksum;
@@ -12,24 +17,35 @@ import java.util.zip.Checksum;
 /**
  * The start of a state image. The records of each table follow it, in order and without padding. It
  * holds a magic number, a version, its own size, the fields below and a CRC-32, big-endian. Version
- * 1 has a CRC-32C, and lacks {@code historyHash}, which is then 0.
+ * 1 has a CRC-32C, and lacks {@code historyHash}, which is then 0. The {@code heldValues} fill the
+ * space between the tables and the checksum.
  */
 public record ImageHeader(
-    StateLayout layout, long[] recordCounts, Backoff backoff, long historyHash) {
+    StateLayout layout,
+    long[] recordCounts,
+    Backoff backoff,
+    long historyHash,
+    SortedMap<String, HeldValue> heldValues) {
   /** The bytes that {@link #decodeSize} needs. */
   public static final int PREFIX_BYTES = 3 * Integer.BYTES;
 
   private static final int MAGIC = 0x42535441; // "BSTA"
   private static final int VERSION = 2;
-  private static final int MAX_SIZE_BYTES = 256 << 10;
+  private static final int MAX_SIZE_BYTES = 1 << 30;
   private static final int MAX_FIXED_FIELD_BYTES = 56;
   private static final int MAX_BYTES_PER_CHARACTER = 3;
+
+  /** Creates the header of a state without held values. */
+  public ImageHeader(StateLayout layout, long[] recordCounts, Backoff backoff, long historyHash) {
+    this(layout, recordCounts, backoff, historyHash, Collections.emptySortedMap());
+  }
 
   public byte[] encode() {
     ByteBuffer buffer =
         ByteBuffer.allocate(
             MAX_FIXED_FIELD_BYTES * (1 + recordCounts.length)
-                + MAX_BYTES_PER_CHARACTER * layout.toString().length());
+                + MAX_BYTES_PER_CHARACTER * layout.toString().length()
+                + countMaxHeldBytes());
     buffer.putInt(MAGIC).putInt(VERSION).putInt(0);
     buffer.putLong(backoff.definitionHash()).putInt(backoff.exhaustionCount());
     buffer.putLong(backoff.resumeTick()).putLong(historyHash);
@@ -41,6 +57,11 @@ public record ImageHeader(
       buffer.putInt(table.recordBytes()).putLong(table.maxRecordCount());
       buffer.put((byte) (table.isGrowable() ? 1 : 0)).putLong(recordCounts[i]);
     }
+    heldValues.forEach(
+        (name, held) -> {
+          putString(buffer, name);
+          buffer.putLong(held.originTick()).putInt(held.payload().length).put(held.payload());
+        });
     buffer.putInt(PREFIX_BYTES - Integer.BYTES, buffer.position() + Integer.BYTES);
     byte[] bytes = new byte[buffer.position() + Integer.BYTES];
     buffer.get(0, bytes);
@@ -84,7 +105,8 @@ public record ImageHeader(
       Objects.checkFromToIndex(
           table.getInitialRecordCount(), recordCounts[i], table.maxRecordCount());
     }
-    return new ImageHeader(new StateLayout(format, tables), recordCounts, backoff, historyHash);
+    return new ImageHeader(
+        new StateLayout(format, tables), recordCounts, backoff, historyHash, getHeldValues(buffer));
   }
 
   /** Returns the size of the records that follow the header. */
@@ -105,6 +127,29 @@ public record ImageHeader(
         ByteBuffer.wrap(header).getInt(Integer.BYTES) == 1 ? new CRC32C() : new CRC32();
     checksum.update(header, 0, header.length - Integer.BYTES);
     return (int) checksum.getValue();
+  }
+
+  private int countMaxHeldBytes() {
+    int sizeBytes = 0;
+    for (Map.Entry<String, HeldValue> held : heldValues.entrySet()) {
+      sizeBytes +=
+          MAX_FIXED_FIELD_BYTES
+              + MAX_BYTES_PER_CHARACTER * held.getKey().length()
+              + held.getValue().payload().length;
+    }
+    return sizeBytes;
+  }
+
+  private static SortedMap<String, HeldValue> getHeldValues(ByteBuffer buffer) {
+    SortedMap<String, HeldValue> heldValues = new TreeMap<>();
+    while (buffer.remaining() > Integer.BYTES) {
+      String name = getString(buffer);
+      long originTick = buffer.getLong();
+      byte[] payload = new byte[Objects.checkIndex(buffer.getInt(), buffer.capacity())];
+      buffer.get(payload);
+      heldValues.put(name, new HeldValue(originTick, payload));
+    }
+    return heldValues.isEmpty() ? Collections.emptySortedMap() : heldValues;
   }
 
   private static void putString(ByteBuffer buffer, String text) {

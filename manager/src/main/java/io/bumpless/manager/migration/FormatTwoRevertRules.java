@@ -96,7 +96,8 @@ final class FormatTwoRevertRules implements RevertRules {
             definition.params(),
             definition.onFailedInput(),
             definition.stepWhenAbsent(),
-            definition.semanticsVersion()),
+            definition.semanticsVersion(),
+            definition.rate()),
         spec.replicas(),
         spec.nodes());
   }

@@ -259,7 +259,10 @@ final class TransitionPlanner {
     WorkerAssignment.Revision revision =
         isRevised
             ? new WorkerAssignment.Revision(
-                request.desired().lastEpoch() + 1, spec.definition(), inputIds)
+                request.desired().lastEpoch() + 1,
+                spec.definition(),
+                inputIds,
+                spec.definition().delayedInputs().stream().filter(graph::isHeld).toList())
             : null;
     return Optional.of(
         new Transition.Edit(

@@ -117,6 +117,11 @@ public record FieldEdit(
       putList(fields, "inputs", definition.inputs());
       putList(fields, "delayed_inputs", definition.delayedInputs());
       fields.put("wcet_us", Long.toString(definition.wcetUs()));
+      if (component.hasLongPeriod()) {
+        fields.put("period_ticks", Integer.toString(definition.rate().periodTicks()));
+        fields.put("phase_ticks", Integer.toString(definition.rate().phaseTicks()));
+        fields.put("latency_ticks", Integer.toString(definition.rate().latencyTicks()));
+      }
       fields.put("on_failed_input", definition.onFailedInput().name().toLowerCase(Locale.ROOT));
       fields.put("step_when_absent", Boolean.toString(definition.stepWhenAbsent()));
       fields.put("replicas", Integer.toString(component.replicas()));

@@ -137,6 +137,12 @@ public final class NetworkGraph {
     return structure.parts.getKey(name);
   }
 
+  /** Returns true if {@code name} is one of {@link Network#findHeldNames}. */
+  public boolean isHeld(String name) {
+    ComponentSpec component = findComponent(name);
+    return component != null && component.hasLongPeriod();
+  }
+
   /** Returns the components that read {@code name} as a delayed input. */
   public List<String> getDelayedConsumers(String name) {
     return structure.delayedConsumers.getOrDefault(name, List.of());

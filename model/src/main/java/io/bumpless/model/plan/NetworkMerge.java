@@ -3,6 +3,7 @@ package io.bumpless.model.plan;
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
+import io.bumpless.model.StepRate;
 import io.bumpless.model.SubstationSpec;
 import io.bumpless.model.Timing;
 import java.util.ArrayList;
@@ -196,13 +197,21 @@ public final class NetworkMerge {
             mergeParams(definition.selectField(ComponentDefinition::params)),
             definition.mergeField(ComponentDefinition::onFailedInput),
             definition.mergeField(ComponentDefinition::stepWhenAbsent),
-            definition.mergeField(ComponentDefinition::semanticsVersion));
+            definition.mergeField(ComponentDefinition::semanticsVersion),
+            mergeRate(definition.selectField(ComponentDefinition::rate)));
     // A component that is redefined anyway gets the corrections of the request's release.
     int newestVersion = Math.max(merged.semanticsVersion(), definition.edited().semanticsVersion());
     return new ComponentSpec(
         merged.equals(definition.running()) ? merged : merged.withSemanticsVersion(newestVersion),
         spec.mergeField(ComponentSpec::replicas),
         spec.mergeField(ComponentSpec::nodes));
+  }
+
+  private static StepRate mergeRate(Versions<StepRate> rate) {
+    return new StepRate(
+        rate.mergeField(StepRate::periodTicks),
+        rate.mergeField(StepRate::phaseTicks),
+        rate.mergeField(StepRate::latencyTicks));
   }
 
   private static SortedMap<String, String> mergeParams(Versions<SortedMap<String, String>> params) {

@@ -37,7 +37,8 @@ record Reversal<T>(T before, T after, T current) {
             revertParams(definition.selectField(ComponentDefinition::params)),
             definition.chooseSource(ComponentDefinition::onFailedInput).onFailedInput(),
             definition.chooseSource(ComponentDefinition::stepWhenAbsent).stepWhenAbsent(),
-            definition.chooseSource(ComponentDefinition::semanticsVersion).semanticsVersion()),
+            definition.chooseSource(ComponentDefinition::semanticsVersion).semanticsVersion(),
+            definition.chooseSource(ComponentDefinition::rate).rate()),
         placement.replicas(),
         placement.nodes());
   }

@@ -38,6 +38,7 @@ public final class ApiJson {
           "failedComponents",
           "group",
           "parts",
+          "rate",
           "resetState",
           "restoreState",
           "importedStates",

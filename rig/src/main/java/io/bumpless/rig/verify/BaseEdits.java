@@ -3,6 +3,7 @@ package io.bumpless.rig.verify;
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
+import io.bumpless.model.StepRate;
 import io.bumpless.model.SubstationSpec;
 import io.bumpless.model.Timing;
 import io.bumpless.model.plan.Regions;
@@ -85,16 +86,23 @@ record BaseEdits(Network base, Network edited) {
     Versions<ComponentDefinition> definition = component.map(ComponentSpec::definition);
     return new ComponentSpec(
         new ComponentDefinition(
-            component.edited.name(),
-            definition.mergeField(ComponentDefinition::type),
-            definition.mergeField(each -> Optional.ofNullable(each.artifactSha256())).orElse(null),
-            definition.mergeField(ComponentDefinition::version),
-            definition.mergeField(ComponentDefinition::inputs),
-            definition.mergeField(ComponentDefinition::delayedInputs),
-            definition.mergeField(ComponentDefinition::wcetUs),
-            mergeMaps(definition.map(ComponentDefinition::params), Versions::edited),
-            definition.mergeField(ComponentDefinition::onFailedInput),
-            definition.mergeField(ComponentDefinition::stepWhenAbsent)),
+                component.edited.name(),
+                definition.mergeField(ComponentDefinition::type),
+                definition
+                    .mergeField(each -> Optional.ofNullable(each.artifactSha256()))
+                    .orElse(null),
+                definition.mergeField(ComponentDefinition::version),
+                definition.mergeField(ComponentDefinition::inputs),
+                definition.mergeField(ComponentDefinition::delayedInputs),
+                definition.mergeField(ComponentDefinition::wcetUs),
+                mergeMaps(definition.map(ComponentDefinition::params), Versions::edited),
+                definition.mergeField(ComponentDefinition::onFailedInput),
+                definition.mergeField(ComponentDefinition::stepWhenAbsent))
+            .withRate(
+                new StepRate(
+                    definition.mergeField(each -> each.rate().periodTicks()),
+                    definition.mergeField(each -> each.rate().phaseTicks()),
+                    definition.mergeField(each -> each.rate().latencyTicks()))),
         component.mergeField(ComponentSpec::replicas),
         component.mergeField(ComponentSpec::nodes));
   }

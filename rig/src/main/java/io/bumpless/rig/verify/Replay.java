@@ -7,7 +7,6 @@ import io.bumpless.model.Network;
 import io.bumpless.model.SubstationSpec;
 import io.bumpless.model.Timing;
 import io.bumpless.model.Value;
-import io.bumpless.model.ValueKind;
 import io.bumpless.rig.history.AbsentLinkRow;
 import io.bumpless.rig.scenario.Scenario;
 import java.util.ArrayDeque;
@@ -35,7 +34,7 @@ final class Replay implements AutoCloseable {
 
   private Set<String> substations = Set.of();
   private Set<Link> links = Set.of();
-  private List<Link> producedLinks = List.of();
+
   private int linkCount;
   private int droppedLinkCount;
 
@@ -54,23 +53,23 @@ final class Replay implements AutoCloseable {
 
   /** Runs the next tick on the accepted payloads, by substation. */
   void runTick(long tick, Map<String, byte[]> payloads) {
+    Set<Link> previousLinks = links;
     while (!pendingActivations.isEmpty() && pendingActivations.getFirst().tick() <= tick) {
       switchNetwork(pendingActivations.removeFirst());
     }
     BiPredicate<String, String> isAbsent =
         (producer, consumer) -> absentLinks.contains(new AbsentLinkRow(tick, producer, consumer));
-    List<Link> expectedLinks = producedLinks.stream().filter(links::contains).toList();
+    interpreter.runTick(tick, payloads, isAbsent);
+    List<Link> expectedLinks =
+        links.stream()
+            .filter(link -> previousLinks.contains(link) && interpreter.hadDueOutput(link.producer))
+            .toList();
     linkCount = expectedLinks.size();
     droppedLinkCount =
         (int)
             expectedLinks.stream()
                 .filter(link -> isAbsent.test(link.producer, link.consumer))
                 .count();
-    interpreter.runTick(tick, payloads, isAbsent);
-    producedLinks =
-        links.stream()
-            .filter(link -> interpreter.getOutput(link.producer).kind() == ValueKind.PRESENT)
-            .toList();
   }
 
   /** Returns the command at the last tick; absent if the network does not have the substation. */

@@ -9,7 +9,6 @@ import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
 import io.bumpless.model.SubstationSpec;
 import io.bumpless.model.Value;
-import io.bumpless.model.ValueKind;
 import io.bumpless.model.plan.Regions;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -30,6 +29,7 @@ import java.util.stream.Collectors;
 final class ShardedInterpreter implements AutoCloseable {
   private final List<Interpreter> shards = new ArrayList<>();
   private final Map<String, Interpreter> shardsByName = new HashMap<>();
+  private final Map<String, byte[]> dueOutputs = new HashMap<>();
   private Set<String> delayedProducers = Set.of();
 
   /** Takes all {@code networks} that will run, so that no state has to move between shards. */
@@ -57,6 +57,7 @@ final class ShardedInterpreter implements AutoCloseable {
   }
 
   void switchNetwork(Network network) {
+    Set<String> heldNames = network.findHeldNames();
     for (Interpreter shard : shards) {
       shard.switchNetwork(
           new Network(
@@ -67,7 +68,8 @@ final class ShardedInterpreter implements AutoCloseable {
               network.components().stream()
                   .filter(component -> getShard(component.name()) == shard)
                   .map(ShardedInterpreter::removeBusyTime)
-                  .toList()));
+                  .toList()),
+          heldNames);
     }
     delayedProducers =
         network.components().stream()
@@ -76,14 +78,17 @@ final class ShardedInterpreter implements AutoCloseable {
   }
 
   void runTick(long tick, Map<String, byte[]> payloads, BiPredicate<String, String> isLinkAbsent) {
-    Map<String, byte[]> previousOutputs = new HashMap<>();
+    dueOutputs.clear();
     for (String producer : delayedProducers) {
-      if (getOutput(producer).kind() == ValueKind.PRESENT) {
-        previousOutputs.put(producer, getOutput(producer).copyPayload());
-      }
+      dueOutputs.compute(producer, (_, _) -> getShard(producer).findDueOutput(producer, tick));
     }
     shards.parallelStream()
-        .forEach(shard -> shard.runTick(tick, payloads::get, isLinkAbsent, previousOutputs::get));
+        .forEach(shard -> shard.runTick(tick, payloads::get, isLinkAbsent, dueOutputs::get));
+  }
+
+  /** Returns true if an output of {@code producer} was due at its consumers in the last tick. */
+  boolean hadDueOutput(String producer) {
+    return dueOutputs.containsKey(producer);
   }
 
   Value getOutput(String component) {
@@ -112,18 +117,6 @@ final class ShardedInterpreter implements AutoCloseable {
     SortedMap<String, String> params = new TreeMap<>(definition.params());
     params.remove("busy_us");
     return new ComponentSpec(
-        new ComponentDefinition(
-            definition.name(),
-            definition.type(),
-            null,
-            definition.version(),
-            definition.inputs(),
-            definition.delayedInputs(),
-            definition.wcetUs(),
-            params,
-            definition.onFailedInput(),
-            definition.stepWhenAbsent()),
-        component.replicas(),
-        component.nodes());
+        definition.withParams(params), component.replicas(), component.nodes());
   }
 }

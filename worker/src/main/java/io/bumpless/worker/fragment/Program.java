@@ -2,6 +2,7 @@ package io.bumpless.worker.fragment;
 
 import static java.util.Objects.requireNonNull;
 
+import io.bumpless.engine.HeldInputs;
 import io.bumpless.engine.Instance;
 import io.bumpless.engine.State;
 import io.bumpless.engine.StepPrefetcher;
@@ -20,7 +21,9 @@ import io.bumpless.worker.statistics.FragmentStatistics;
 import io.bumpless.worker.statistics.ReplicaStatistics;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,6 +54,9 @@ final class Program implements Runnable {
   private final long[] wcetsNs;
   private final long[] forcedFailureTicks;
 
+  /** Null for a step that has no values to hold or to drop. */
+  private final @Nullable HeldInputs[] heldInputs;
+
   private int nextStep;
   private long sliceEndNs;
   private boolean isSingleTick;
@@ -75,6 +81,7 @@ final class Program implements Runnable {
     identities = new long[stepCount];
     wcetsNs = new long[stepCount];
     forcedFailureTicks = new long[stepCount];
+    heldInputs = new HeldInputs[stepCount];
     for (int step = 0; step < stepCount; step++) {
       ReplicaRevision revision = revisions.get(step);
       Replica replica = revision.getReplica();
@@ -83,6 +90,10 @@ final class Program implements Runnable {
       identities[step] = revision.getIdentity();
       wcetsNs[step] = 1000 * instances[step].getDefinition().wcetUs();
       forcedFailureTicks[step] = revision.getForcedFailureTick();
+      if (!revision.getHeldInputs().isEmpty() || !states[step].getHeldValues().isEmpty()) {
+        heldInputs[step] =
+            new HeldInputs(instances[step].getDefinition(), Set.copyOf(revision.getHeldInputs()));
+      }
       replica.getHistory().continueIn(history, step);
       statistics.addReplica(step, replica.getStatistics(), instances[step], revision.getEpoch());
     }
@@ -215,7 +226,11 @@ final class Program implements Runnable {
     }
     Instance instance = instances[step];
     State state = states[step];
-    if (tick >= forcedFailureTicks[step] && isStepDue(instance.getDefinition(), inputs)) {
+    HeldInputs held = heldInputs[step];
+    if (held != null) {
+      held.updateInputs(state, tick, inputs);
+    }
+    if (tick >= forcedFailureTicks[step] && isStepDue(instance.getDefinition(), tick, inputs)) {
       output.setMarker(ValueKind.FAILED);
     } else {
       instance.step(buffers.context, state, tick, inputs, output);
@@ -234,10 +249,11 @@ final class Program implements Runnable {
     outputs.addValue(output, previousHash, state.getHistoryHash(), provenance);
   }
 
-  private static boolean isStepDue(ComponentDefinition definition, Value[] inputs) {
-    return definition.stepWhenAbsent()
-        || Arrays.stream(inputs, 0, definition.inputs().size())
-            .anyMatch(input -> input.kind() == ValueKind.PRESENT);
+  private static boolean isStepDue(ComponentDefinition definition, long tick, Value[] inputs) {
+    return definition.rate().isReleaseTick(tick)
+        && (definition.stepWhenAbsent()
+            || Arrays.stream(inputs, 0, definition.inputs().size())
+                .anyMatch(input -> input.kind() == ValueKind.PRESENT));
   }
 
   private static long hashValue(Value value, CRC32C crc) {

@@ -12,18 +12,7 @@ final class PlaceholderType implements ComponentType {
   /** Omits the parameters, because an instance refuses those that its type does not read. */
   static Instance createInstance(ComponentDefinition definition) {
     return Instance.createUninstrumented(
-        new PlaceholderType(),
-        new ComponentDefinition(
-            definition.name(),
-            definition.type(),
-            definition.artifactSha256(),
-            definition.version(),
-            definition.inputs(),
-            definition.delayedInputs(),
-            definition.wcetUs(),
-            Collections.emptySortedMap(),
-            definition.onFailedInput(),
-            definition.stepWhenAbsent()));
+        new PlaceholderType(), definition.withParams(Collections.emptySortedMap()));
   }
 
   @Override

@@ -46,6 +46,10 @@ public final class ReplicaRevision {
     return plan.inputStreamIds();
   }
 
+  public List<String> getHeldInputs() {
+    return plan.heldInputs();
+  }
+
   /** Returns null if this revision removes the component. */
   public @Nullable ComponentDefinition getDefinition() {
     return plan.definition();
