@@ -1,5 +1,17 @@
-"""A bumpless substation client that uses only the standard library."""
+"""Clients of a bumpless cluster that use only the standard library."""
 
 from .client import Command, CycleResult, Listener, SubstationClient
+from .cluster import Cluster
+from .subscription import Interruption, Loss, Output, Subscription
 
-__all__ = ["Command", "CycleResult", "Listener", "SubstationClient"]
+__all__ = [
+    "Cluster",
+    "Command",
+    "CycleResult",
+    "Interruption",
+    "Listener",
+    "Loss",
+    "Output",
+    "Subscription",
+    "SubstationClient",
+]

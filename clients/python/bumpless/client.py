@@ -5,7 +5,6 @@ from __future__ import annotations
 import asyncio
 import random
 import secrets
-import ssl
 import time
 from collections import OrderedDict
 from dataclasses import dataclass
@@ -13,12 +12,12 @@ from pathlib import Path
 from typing import Callable, NamedTuple
 
 from . import wire
-from .connection import BULK, CYCLE, Connection, logger
+from .connection import BULK, CYCLE, Connection, Probe, logger
 from .credential import Credential
 from .fail_safe import FailSafeCounter
+from .rotation import follow_credential
 
 SWEEP_INTERVAL_S = 0.25
-RELOAD_INTERVAL_S = 0.5
 COMPARISON_WINDOW_US = 1_000_000
 RESOLUTION_TIMEOUT_US = 24 * 3_600_000_000
 TICKS_PER_BITMAP = 1 << 16
@@ -188,7 +187,8 @@ class SubstationClient:
         async with asyncio.TaskGroup() as tasks:
             for connection in self._connections.values():
                 tasks.create_task(connection.receive_replies(self._instance_id, self._handle_reply))
-            tasks.create_task(self._follow_credential())
+            probe = Probe(CYCLE, (wire.LOCATE, [self._substation]), wire.LOCATIONS, f"substation={self._substation}")
+            tasks.create_task(follow_credential(self._credential, self._connections.values(), self._instance_id, probe))
             tasks.create_task(self._watch_commands())
             tasks.create_task(self._listener.raise_first_error())
             while True:
@@ -220,33 +220,6 @@ class SubstationClient:
         for connection in self._get_connections(cycle.group_id, CYCLE):
             connection.send_request(wire.INPUTS, self._session_id, wire.pack_input(cycle.group_id, tick, payload))
         self._check_deadline(tick, cycle)
-
-    async def _follow_credential(self) -> None:
-        """Replace one connection at a time."""
-        while True:
-            await asyncio.sleep(RELOAD_INTERVAL_S)
-            await asyncio.to_thread(self._credential.reload_files)
-            if self._credential.candidate and await self._is_accepted(self._credential.candidate):
-                self._credential.adopt_candidate()
-            for connection in self._connections.values():
-                if connection.replace_if_outdated(self._instance_id):
-                    break
-
-    async def _is_accepted(self, context: ssl.SSLContext) -> bool:
-        """Return true as soon as one gateway shows that `context` is usable."""
-        probes = [
-            asyncio.create_task(connection.probe_context(context, self._substation))
-            for connection in self._connections.values()
-            if connection.traffic_class == CYCLE
-        ]
-        try:
-            for probe in asyncio.as_completed(probes):
-                if await probe:
-                    return True
-            return False
-        finally:
-            for probe in probes:
-                probe.cancel()
 
     async def _watch_commands(self) -> None:
         """Enter fail-safe when the commands of a client that only receives stop."""

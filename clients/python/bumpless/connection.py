@@ -7,7 +7,7 @@ import logging
 import secrets
 import ssl
 import struct
-from typing import Callable
+from typing import Callable, NamedTuple
 
 from . import wire
 from .address import Address
@@ -22,6 +22,15 @@ MAX_QUEUE_BYTES = 1 << 20
 TLS_RECORD_BYTES = 16 << 10
 X509_V_ERR_CERT_REVOKED = 23
 logger = logging.getLogger("bumpless")
+
+
+class Probe(NamedTuple):
+    """A request, as its tag and fields, that gets the reply `reply_tag` if a certificate authorizes `subject`."""
+
+    traffic_class: int
+    request: tuple
+    reply_tag: int
+    subject: str
 
 
 class Connection:
@@ -96,18 +105,18 @@ class Connection:
         self._writer = writer
         return reader, writer
 
-    async def probe_context(self, context: ssl.SSLContext, substation: str) -> bool:
-        """Return true if `context` may act for `substation` on a further connection, or validly revokes the gateway."""
+    async def probe_context(self, context: ssl.SSLContext, probe: Probe) -> bool:
+        """Return true if `context` may send `probe` on a further connection, or validly revokes the gateway."""
         writer = None
         try:
             async with asyncio.timeout(TIMEOUT_S):
                 reader, writer = await self._address.open_connection()
                 await self._exchange_hellos(reader, writer, secrets.randbits(63), context)
-                writer.write(self._encode_request(wire.LOCATE, [substation]))
+                writer.write(self._encode_request(*probe.request))
                 while not (body := await self._read_frame(reader)):
                     pass
-            if not body.startswith(wire.encode_value((wire.REPLY, wire.LOCATIONS))):
-                raise ConnectionError(f"the certificate does not authorize substation={substation}")
+            if not body.startswith(wire.encode_value((wire.REPLY, probe.reply_tag))):
+                raise ConnectionError(f"the certificate does not authorize {probe.subject}")
             return True
         except (OSError, EOFError) as error:
             if isinstance(error, ssl.SSLCertVerificationError) and error.verify_code == X509_V_ERR_CERT_REVOKED:

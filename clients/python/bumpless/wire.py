@@ -1,4 +1,4 @@
-"""The messages of docs/substation-protocol.md, for a client with one substation."""
+"""The messages of docs/substation-protocol.md, for a client with one substation and for subscribers."""
 
 from __future__ import annotations
 
@@ -10,6 +10,8 @@ from typing import Iterator, NamedTuple
 REPLY, REQUEST = 6, 7
 ATTACH, HEARTBEAT, INPUTS, LOCATE, READ_CYCLES, REPORT_LATE = 0, 2, 3, 4, 6, 7
 LOCATIONS, REJECTED, RESULTS, SESSION_STATUS = 2, 3, 4, 5
+SUBSCRIBE = 20
+SUBSCRIBED, OUTPUTS = 20, 21
 PRESENT, ABSENT, FAILED = 0, 1, 2
 HAS_INPUT, HAS_COMMAND, HAS_HASH = 1, 2, 16
 HASH_SESSION_PREFIX = 0x48415348

@@ -24,6 +24,7 @@ import io.bumpless.cli.pmu.PmuCommand;
 import io.bumpless.cli.rig.DemoCommand;
 import io.bumpless.cli.rig.RigCommand;
 import io.bumpless.cli.state.StateCommand;
+import io.bumpless.cli.subscription.SubscribeCommand;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -57,6 +58,7 @@ public final class Main {
           BackupCommand.class,
           RestoreCommand.class,
           StatusCommand.class,
+          SubscribeCommand.class,
           HistoryCommand.class,
           SafeguardCommand.class,
           ClusterCommand.class,

@@ -60,7 +60,7 @@ class PythonClientTest {
 
   @Test
   void passesItsUnitTests() throws Exception {
-    assertSuccess(startPython(List.of("-m", "unittest", "test_client")));
+    assertSuccess(startPython(List.of("-m", "unittest")));
   }
 
   @Test

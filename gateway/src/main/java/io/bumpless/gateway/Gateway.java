@@ -134,11 +134,14 @@ public final class Gateway implements Role {
   private void handleCommand(String sender, GatewayCommand command) {
     switch (command) {
       case GatewayCommand.TrustDisk(long incarnation) -> sealer.trustDisk(incarnation);
+      case GatewayCommand.OutputLocations locations ->
+          delivery.getOutputServer().handleLocations(sender, locations);
       case GatewayCommand.Activate activate -> sealer.handleActivate(activate);
       case GatewayCommand.Poll(long sequence, boolean isMasked, long referenceUnixUs) -> {
         sealer.addReferenceTime(sender, referenceUnixUs);
         isPauseMasked = isMasked;
         manager = sender;
+        delivery.getOutputServer().setLeader(sender);
         pollSequence = sequence;
         sendStatus();
       }

@@ -5,6 +5,7 @@ import io.bumpless.manager.change.ChangeScheduler;
 import io.bumpless.manager.change.RolloutDriver;
 import io.bumpless.manager.change.RunTimeTracker;
 import io.bumpless.manager.cluster.Layout;
+import io.bumpless.manager.cluster.OutputLocator;
 import io.bumpless.manager.health.HealthLog;
 import io.bumpless.manager.maintenance.Maintainer;
 import io.bumpless.manager.membership.MembershipDriver;
@@ -39,6 +40,7 @@ public final class Leader {
   private final AutomaticReverter reverter;
   private final RolloutDriver rollouts;
   private final RunTimeTracker runTimes;
+  private final OutputLocator outputLocator = new OutputLocator();
   private long timerCount;
   private boolean isAdvanceRequested = true;
   private boolean isAdvancePaused;
@@ -68,6 +70,10 @@ public final class Leader {
 
   public ChangeScheduler getChanges() {
     return changes;
+  }
+
+  OutputLocator getOutputLocator() {
+    return outputLocator;
   }
 
   void start() {

@@ -99,6 +99,12 @@ public final class Manager implements Role, ReplicatedLog.StateMachine {
       replayCheck.handleLastInput(sender, reply);
     } else if (leader != null && message instanceof TraceReply reply) {
       leader.getContext().traces().handleReply(sender, reply);
+    } else if (leader != null && message instanceof GatewayReport.LocateOutputs(var names)) {
+      environment
+          .transport()
+          .send(
+              sender,
+              leader.getOutputLocator().locateOutputs(state.getDesired().deployment(), names));
     } else if (leader != null) {
       switch (message) {
         case WorkerReport.Status _, WorkerReport.StatusDelta _ ->

@@ -1,5 +1,6 @@
 package io.bumpless.protocol;
 
+import io.bumpless.model.Timing;
 import java.util.List;
 
 /** From a manager to a gateway. */
@@ -37,4 +38,12 @@ public sealed interface GatewayCommand extends Message {
 
   /** An operator vouches that the process {@code incarnation} has started on a current disk. */
   record TrustDisk(long incarnation) implements GatewayCommand {}
+
+  /** The answer to a {@link GatewayReport.LocateOutputs}. */
+  record OutputLocations(
+      Timing timing, List<OutputLocation> locations, List<String> unknownComponents)
+      implements GatewayCommand {}
+
+  /** The stream of a running component, which is the only one that {@code route} lists. */
+  record OutputLocation(String component, String payloadType, StreamRoute route) {}
 }

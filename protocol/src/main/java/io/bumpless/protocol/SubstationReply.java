@@ -1,5 +1,7 @@
 package io.bumpless.protocol;
 
+import io.bumpless.model.Since;
+import io.bumpless.model.ValueKind;
 import io.bumpless.protocol.codec.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -98,4 +100,33 @@ public sealed interface SubstationReply extends Message {
           tick, streamIds, endOffsets, payloads, null, null, 0, null, SealRecord.Part.WHOLE);
     }
   }
+
+  /** The answer to a {@link SubstationRequest.Subscribe}: the names that the network lacks. */
+  @Since(2)
+  @Tag(20)
+  record Subscribed(List<String> unknownComponents) implements SubstationReply {}
+
+  /** The voted outputs of subscribed components. Those of one component ascend. */
+  @Since(2)
+  @Tag(21)
+  record Outputs(List<OutputEntry> entries) implements SubstationReply {}
+
+  /**
+   * A component's output at {@code tick}. The subscription asks for no other one in [{@code
+   * firstTick}, {@code endTick}), so ticks that no entry covers are lost.
+   *
+   * @param unixUs the start of {@code tick}
+   * @param kind absent for an entry that only covers its range
+   * @param payloadType the type that the component declares for its output, or empty
+   */
+  record OutputEntry(
+      String component,
+      long firstTick,
+      long endTick,
+      long tick,
+      long unixUs,
+      long epoch,
+      ValueKind kind,
+      String payloadType,
+      byte[] payload) {}
 }

@@ -70,4 +70,20 @@ public sealed interface SubstationRequest extends Message {
 
   /** Asks for a group's {@link SubstationReply.StoredHistory} before {@code endTick}. */
   record RetrieveHistory(int groupId, long firstTick, long endTick) implements SubstationRequest {}
+
+  /**
+   * Asks for the {@link SubstationReply.Outputs} of {@code components}, for the next {@link
+   * #LEASE_MS}. Each request adds to the earlier ones of its client.
+   *
+   * @param everyMs only the first output in each such period of Unix time is sent; 0 for all
+   */
+  @Since(2)
+  @Tag(20)
+  record Subscribe(long everyMs, List<String> components) implements SubstationRequest {
+    public static final int LEASE_MS = 3_000;
+    public static final long MAX_EVERY_MS = 24 * 3_600_000;
+
+    /** The most components that one gateway serves, for all its clients together. */
+    public static final int MAX_COMPONENT_COUNT = 4_096;
+  }
 }

@@ -52,6 +52,7 @@ public final class Subscription {
   private boolean isStalled;
   private long stalledCheckCount;
   private boolean isClosed;
+  private boolean isReported = true;
 
   /**
    * Where a subscription starts.
@@ -178,6 +179,11 @@ public final class Subscription {
     unsubscribeAll();
   }
 
+  /** Keeps the publishers' faults from the managers, for a reader on which no cycle depends. */
+  public void excludeFromReports() {
+    isReported = false;
+  }
+
   /** Replaces the action that runs whenever frames have been accepted. */
   public void setListener(Runnable newOnFrames) {
     onFrames = newOnFrames;
@@ -285,6 +291,9 @@ public final class Subscription {
 
   /** Adds this subscription's facts to the mutable lists of {@code report}. */
   void addToReport(StreamReport report, long nowNs) {
+    if (!isReported) {
+      return;
+    }
     long disputedTick =
         Math.min(
             divergences.pollDifferingTick(nowNs),

@@ -5,6 +5,7 @@ import io.bumpless.cli.CommandException;
 import io.bumpless.cli.ExitCode;
 import io.bumpless.cli.OutputOptions;
 import io.bumpless.cli.Text;
+import io.bumpless.cli.UserOptions;
 import io.bumpless.client.operator.OperatorClient;
 import io.bumpless.client.substation.HistoryClient;
 import io.bumpless.protocol.api.ApiException;
@@ -12,7 +13,6 @@ import io.bumpless.runtime.cluster.Cluster;
 import io.bumpless.runtime.cluster.ClusterDirectory;
 import io.bumpless.runtime.security.Credential;
 import java.io.IOException;
-import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Mixin;
@@ -24,12 +24,7 @@ public abstract class OperatorCommand implements Callable<Integer> {
 
   @Mixin private ClusterOptions cluster;
 
-  @Option(
-      names = "--user",
-      paramLabel = "NAME",
-      defaultValue = "${env:BUMPLESS_USER:-" + ClusterDirectory.ADMINISTRATOR + "}",
-      description = "The credential to use. Default: BUMPLESS_USER, or administrator.")
-  private String user;
+  @Mixin private UserOptions user;
 
   @Option(
       names = "--timeout",
@@ -67,16 +62,7 @@ public abstract class OperatorCommand implements Callable<Integer> {
   }
 
   protected final Credential readCredential(ClusterDirectory directory) {
-    try {
-      Credential credential = directory.readCredential(user);
-      // A manager ends the handshake of such a certificate, which looks like an outage.
-      credential.recheckCertificate(credential.certificate());
-      return credential;
-    } catch (CertificateException e) {
-      throw new CommandException(ExitCode.FAILURE, "--user " + user + ": " + e.getMessage());
-    } catch (IOException | IllegalArgumentException e) {
-      throw new CommandException(ExitCode.INVALID_INPUT, "--user " + user + ": " + e.getMessage());
-    }
+    return user.readCredential(directory);
   }
 
   private static int getExitCode(ApiException.Code code) {

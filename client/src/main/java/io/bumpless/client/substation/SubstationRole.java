@@ -139,7 +139,10 @@ public final class SubstationRole implements Role {
       }
       case SubstationReply.AbsentLinks page -> linkQueries.forEach(query -> query.handlePage(page));
       case SubstationReply.Rejected(String reason) -> reportRejection(sender, reason);
-      case SubstationReply.Explanation _, SubstationReply.StoredHistory _ -> {}
+      case SubstationReply.Explanation _,
+          SubstationReply.StoredHistory _,
+          SubstationReply.Subscribed _,
+          SubstationReply.Outputs _ -> {}
     }
   }
 

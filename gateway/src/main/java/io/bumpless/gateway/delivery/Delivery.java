@@ -6,6 +6,7 @@ import io.bumpless.gateway.delivery.log.ResultLog;
 import io.bumpless.gateway.delivery.log.ResultRepairs;
 import io.bumpless.gateway.delivery.log.ResultRetention;
 import io.bumpless.gateway.delivery.session.HostedGroups;
+import io.bumpless.gateway.delivery.session.OutputServer;
 import io.bumpless.gateway.delivery.session.SessionTable;
 import io.bumpless.gateway.delivery.session.SubstationServer;
 import io.bumpless.model.Value;
@@ -39,6 +40,7 @@ public final class Delivery {
 
   private final DeliveryContext context;
   private final SubstationServer server;
+  private final OutputServer outputServer;
   private final Int2ObjectHashMap<GroupDelivery> groupsById = new Int2ObjectHashMap<>();
   private final List<GroupDelivery> groups = new ArrayList<>();
   private boolean isSyncDue;
@@ -61,7 +63,10 @@ public final class Delivery {
             new WindowBudget(),
             new LoadShedder(),
             new ArrayDeque<>());
-    this.server = new SubstationServer(environment.transport(), sessions, log, new GroupAccess());
+    outputServer = new OutputServer(environment, hub);
+    server =
+        new SubstationServer(
+            environment.transport(), sessions, log, new GroupAccess(), outputServer);
   }
 
   /** Opens the result log and starts the timers. Call it before the first assignment. */
@@ -170,6 +175,10 @@ public final class Delivery {
   /** See {@link GatewayReport.Status#missingHistoryTickCount}. */
   public long countMissingHistoryTicks() {
     return context.repairs().countMissingTicks();
+  }
+
+  public OutputServer getOutputServer() {
+    return outputServer;
   }
 
   public ResultLog getResultLog() {

@@ -19,6 +19,9 @@ final class RateLimiter {
   /** A report of late cycles costs one more unit for each of this many cycles that it counts. */
   static final int LATE_CYCLES_PER_UNIT = 64;
 
+  /** A subscription request costs one more unit for each of this many components. */
+  static final int SUBSCRIPTIONS_PER_UNIT = 8;
+
   /** The base limits allow the largest input at each tick up to this rate. */
   private static final int BASE_RATE_HZ = 100;
 

@@ -23,6 +23,7 @@ public final class SubstationServer {
   private final SessionTable sessions;
   private final HostedGroups groups;
   private final ResultQueries queries;
+  private final OutputServer outputs;
   private final Directory directory = new Directory();
   private final RateLimiter limiter = new RateLimiter();
   private final EarlyReports earlyReports = new EarlyReports();
@@ -31,7 +32,12 @@ public final class SubstationServer {
   private long secondCount;
 
   public SubstationServer(
-      Transport transport, SessionTable sessions, ResultLog log, HostedGroups groups) {
+      Transport transport,
+      SessionTable sessions,
+      ResultLog log,
+      HostedGroups groups,
+      OutputServer outputs) {
+    this.outputs = outputs;
     this.transport = transport;
     this.sessions = sessions;
     this.groups = groups;
@@ -135,6 +141,11 @@ public final class SubstationServer {
       case SubstationRequest.RetrieveHistory retrieval -> {
         checkReader(client);
         queries.retrieveHistory(client, retrieval);
+      }
+      case SubstationRequest.Subscribe subscription -> {
+        checkReader(client);
+        outputs.subscribe(client, subscription);
+        return 1L + subscription.components().size() / RateLimiter.SUBSCRIPTIONS_PER_UNIT;
       }
       case SubstationRequest.Explain explain -> {
         checkReader(client);
@@ -261,7 +272,7 @@ public final class SubstationServer {
   private void checkReader(String client) throws RequestRejectedException {
     if (!transport.mayReadResults(client)) {
       throw new RequestRejectedException(
-          "the client's certificate does not authorize reading the results of a whole group");
+          "the client's certificate does not authorize reading the results of a whole group, or the outputs of components");
     }
   }
 }

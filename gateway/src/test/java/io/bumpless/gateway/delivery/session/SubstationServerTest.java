@@ -24,6 +24,7 @@ import io.bumpless.protocol.substation.ResultEntry;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Transport;
 import io.bumpless.runtime.simulation.Simulation;
+import io.bumpless.stream.StreamHub;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
@@ -72,7 +73,8 @@ class SubstationServerTest {
             environments.getFirst(),
             new ResultRetention(Duration.ofHours(1), 1 << 20),
             Runnable::run);
-    server = new SubstationServer(transport, sessions, log, new RecordingGroups());
+    var outputs = new OutputServer(environment, new StreamHub(environment, null));
+    server = new SubstationServer(transport, sessions, log, new RecordingGroups(), outputs);
     for (String substation : List.of("a", "b")) {
       server.handleRequest(
           substation,
@@ -90,6 +92,7 @@ class SubstationServerTest {
             new SubstationRequest.ReadCycles(SESSION_ID, 0, 1, bindings),
             new SubstationRequest.ReadAbsentLinks(1, 0, 1),
             new SubstationRequest.RetrieveHistory(1, 0, 1),
+            new SubstationRequest.Subscribe(0, List.of("relay")),
             new SubstationRequest.Explain("b", 0));
 
     requests.forEach(request -> server.handleRequest("a", request));
