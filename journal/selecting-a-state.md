@@ -80,6 +80,9 @@ case in which they are most likely. A gateway now stores each feed's hash at the
 | In a file of its own | Two more fsyncs each second on the disk that seals |
 | In the file of the cycle counts, which was already replaced each second | Chosen. A crash between that write and the sync of the results costs one gateway its check, but not its peers |
 
+At first a fence discarded the stored hashes, because a new generation may start another history. A model that cut the power at each step of a dispute found the result: after the fence, no gateway could say what it had
+delivered, so 40 lost ticks went unreported (bug 550). A mark now keeps its generation. That decides whether the next frame must continue it, but the gateway reports it either way.
+
 A difference that begins in the last second is still unnoticed, because no gateway has its results. Only an fsync before each delivery would show it, which [bug 1](bug-1-delivered-ticks-failed.md) measured and rejected.
 
 A nondeterministic successor of a version whose replicas already differed is failed only in a second dispute. `LateDisputeTest` therefore waits up to 20 s for it, where the recording took 10 s.

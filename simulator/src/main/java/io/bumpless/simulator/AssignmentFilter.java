@@ -85,6 +85,7 @@ final class AssignmentFilter implements SimulatedNetwork.Filter {
     Map<Long, Sent> retained = sentByNode.computeIfAbsent(receiver, _ -> new LinkedHashMap<>());
     Optional<Sent> base = Optional.ofNullable(retained.get(update.baseDigest()));
     if (!update.isComplete() && base.isEmpty()) {
+      // The network has dropped the base before any filter, so the node cannot apply this either.
       return true;
     }
     Map<EntryKey, AssignmentEntry> entries =

@@ -16,6 +16,7 @@ import io.bumpless.runtime.simulation.MemoryStorage;
 import io.bumpless.simulator.DefectiveType.Defect;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,7 @@ import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -73,6 +75,24 @@ class LostHistoryTest {
 
     fixture.waitForResolution(Resolution.Kind.HISTORY_LOST);
     fixture.waitForProblem(Problem.Kind.COMPONENT_FAILED);
+  }
+
+  /** The fence starts a generation, and the gateways have delivered nothing in it. */
+  @ParameterizedTest
+  @EnumSource(names = {"COMPONENTS_FENCED", "CANDIDATES_REQUESTED"})
+  void powerLossDuringTheDisputeStillReportsTheLoss(Resolution.Kind step) {
+    runUntilAfterACut();
+    fixture.restartProcesses(testbed.getNames(NodeRole.WORKER));
+    fixture.waitForResolution(step);
+    fixture.simulation.runFor(Duration.ofMillis(30));
+    fixture.crashNodes(NodeRole.WORKER);
+    assertThat(fixture.simulation.getPathCount(Resolution.Kind.RECOMPUTATION_STARTED)).isZero();
+    fixture.runSeconds(2);
+
+    fixture.restartAllNodes();
+
+    fixture.waitForResolution(Resolution.Kind.HISTORY_LOST);
+    checkFailureAndRemedy(createNetwork(1L << 60));
   }
 
   /** The replay has another value for the tick that only the other gateways have delivered. */

@@ -39,6 +39,7 @@ final class CommandFeed {
   private long hashedTick;
 
   private long hashedEpoch;
+  private long hashedGeneration;
   private int historyHash;
   private List<CommandGap> gaps = List.of();
 
@@ -134,37 +135,35 @@ final class CommandFeed {
   /** Records that the frames up to {@code tick} are delivered. */
   void recordDelivery(long tick, long epoch, long hash) {
     hashedEpoch = epoch;
+    hashedGeneration = generation;
     hashedTick = tick;
     historyHash = (int) hash;
     continuity = Continuity.CHAINED;
   }
 
-  HistoryMark.Feed identify(int groupId) {
-    return new HistoryMark.Feed(groupId, streamId, generation);
-  }
-
-  /** Returns the mark before {@code tick}, whose frame must not be released yet, if it is known. */
+  /**
+   * Returns the mark before {@code tick}, whose frame must not be released yet. If no frame can be
+   * checked against that one, it returns the mark of the last delivery.
+   */
   Optional<HistoryMark> createMark(int groupId, long tick, Frame frame) {
-    if (continuity == Continuity.OPEN || hashedTick < tick - 1) {
-      return Optional.empty();
+    var feed = new HistoryMark.Feed(groupId, streamId);
+    Source found =
+        continuity != Continuity.OPEN && hashedTick >= tick ? readFrame(tick, frame) : null;
+    if (found != null) {
+      int previousHash = frame.getPreviousHash(found.slot());
+      return Optional.of(
+          new HistoryMark(feed, hashedGeneration, tick - 1, frame.getEpoch(), previousHash));
     }
-    if (hashedTick == tick - 1) {
-      return Optional.of(new HistoryMark(identify(groupId), hashedTick, hashedEpoch, historyHash));
-    }
-    return Optional.ofNullable(tick < nextTick ? readFrame(tick, frame) : null)
-        .map(
-            found ->
-                new HistoryMark(
-                    identify(groupId),
-                    tick - 1,
-                    frame.getEpoch(),
-                    frame.getPreviousHash(found.slot())));
+    return hashedTick == 0
+        ? Optional.empty()
+        : Optional.of(
+            new HistoryMark(feed, hashedGeneration, hashedTick, hashedEpoch, historyHash));
   }
 
-  void restoreMark(@Nullable HistoryMark mark) {
-    if (mark != null) {
-      recordDelivery(mark.tick(), mark.epoch(), mark.historyHash());
-    }
+  void restoreMark(HistoryMark mark) {
+    recordDelivery(mark.tick(), mark.epoch(), mark.historyHash());
+    hashedGeneration = mark.generation();
+    continuity = hashedGeneration == generation ? Continuity.CHAINED : Continuity.OPEN;
   }
 
   boolean isForked() {

@@ -82,7 +82,10 @@ final class CommandFeeds {
       feeds[index] = new CommandFeed(index, revision.substations().get(index).commandStreamId());
       indexesByStream.put(feeds[index].streamId, index);
       applyResolutions(feeds[index]);
-      feeds[index].restoreMark(context.counts().findLoadedMark(feeds[index].identify(groupId)));
+      context
+          .counts()
+          .findLoadedMark(groupId, feeds[index].streamId)
+          .ifPresent(feeds[index]::restoreMark);
     }
     subscriptions = subscribe(null);
   }
@@ -127,7 +130,7 @@ final class CommandFeeds {
         .toList();
   }
 
-  /** Adds the mark of each feed whose hash before the first pending tick is known. */
+  /** Adds the mark of each feed that has delivered a command. */
   void collectMarks(List<HistoryMark> marks) {
     long tick = receiver.getFirstPendingTick();
     for (CommandFeed feed : feeds) {

@@ -11,13 +11,15 @@ import io.bumpless.runtime.Scheduler;
 import io.bumpless.runtime.storage.AtomicFile;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Stores the {@link CycleCounters} of the hosted groups and sends them to peers. A gateway reports
@@ -45,16 +47,19 @@ final class CycleCountStore {
   /** Reads the stored counts. Blocks on storage. */
   void loadCounts() throws IOException {
     Content content = file.readRecord(Content.class).orElse(new Content(List.of(), List.of()));
-    content.marks().forEach(mark -> loadedMarks.put(mark.feed(), mark));
+    for (HistoryMark mark : content.marks()) {
+      loadedMarks.merge(
+          mark.feed(), mark, BinaryOperator.maxBy(Comparator.comparingLong(HistoryMark::tick)));
+    }
     for (GroupCounts counts : content.groups()) {
       getCounters(counts.groupId()).restoreCounts(counts);
       storedCountsByGroupId.put(counts.groupId(), counts);
     }
   }
 
-  /** Returns the mark that the previous process has stored, or null. */
-  @Nullable HistoryMark findLoadedMark(HistoryMark.Feed feed) {
-    return loadedMarks.get(feed);
+  /** Returns the newest mark of a feed that the previous process has stored. */
+  Optional<HistoryMark> findLoadedMark(int groupId, int streamId) {
+    return Optional.ofNullable(loadedMarks.get(new HistoryMark.Feed(groupId, streamId)));
   }
 
   void setGroups(List<GroupPlan> hostedGroups) {
