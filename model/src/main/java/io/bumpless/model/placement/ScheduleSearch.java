@@ -12,9 +12,13 @@ import io.bumpless.model.placement.WorkerPool.Demand;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -71,6 +75,9 @@ final class ScheduleSearch {
   /** Lists that overlap can use the remaining workers of a cluster with fewer lists than this. */
   private static final int MAX_OVERLAPPED_WIDTH = 4;
 
+  /** Hubs take at most one in this many spare host lists. */
+  private static final int SPARES_PER_HUB = 4;
+
   /** What a schedule lacks, from the least to the most severe. */
   private enum Shortage {
     NONE,
@@ -98,7 +105,7 @@ final class ScheduleSearch {
   private final Predicate<Mode.Task> isMovable;
   private final long budgetUs;
   private final long loadUs;
-  private final int movableCount;
+  private final Set<String> movableNames;
   private final boolean mayMoveRunningTasks;
   private int firstWidth = 1;
 
@@ -119,7 +126,7 @@ final class ScheduleSearch {
     graph = new TaskGraph(tasks, mode.substations());
     budgetUs = getBudgetUs(costs, timing);
     loadUs = Demand.sumTasks(tasks).loadUs();
-    movableCount = movable.size();
+    movableNames = movable.stream().map(Mode.Task::name).collect(Collectors.toSet());
     mayMoveRunningTasks = movable.stream().anyMatch(task -> !task.hosts().isEmpty());
   }
 
@@ -130,8 +137,37 @@ final class ScheduleSearch {
 
   /** Returns the scheduled tasks, which have {@code loadShare} of the load of the cluster. */
   List<Mode.Task> findSchedule(double loadShare) {
-    return (movableCount == 0 ? searchFixedHosts() : searchWidths(loadShare))
-        .schedule.listPlacedTasks();
+    return movableNames.isEmpty()
+        ? searchFixedHosts().schedule.listPlacedTasks()
+        : isolateHubs(searchWidths(loadShare), loadShare);
+  }
+
+  /** Gives {@link Hubs} spare host lists of their own, unless that costs a needed margin. */
+  private List<Mode.Task> isolateHubs(Candidate best, double loadShare) {
+    List<Mode.Task> tasks = best.schedule.listPlacedTasks();
+    List<Mode.Task> hubs = Hubs.listSharingHubs(tasks, task -> movableNames.contains(task.name()));
+    int width = best.schedule.getWidth();
+    int spareCount = (int) ((getMaxWidth() - 1) * loadShare) - width;
+    int hubCount = Math.min(hubs.size(), Math.ceilDiv(spareCount, SPARES_PER_HUB));
+    if (hubCount <= 0) {
+      return tasks;
+    }
+    List<Processor.Capacity> capacities = hostLists.listCapacities(width + hubCount);
+    Map<String, Mode.Task> isolatedHubs = new HashMap<>();
+    for (int index = 0; index < hubCount; index++) {
+      Mode.Task hub = hubs.get(index);
+      Processor.Capacity spare = capacities.get(width + index);
+      if (spare.otherLoadUs() == 0 && spare.sharingCount() == 1 && hub.stateBytes() <= spare.freeBytes()) {
+        isolatedHubs.put(hub.name(), hub.withFirstHosts(spare.hosts(), hub.plannedFinishUs()));
+      }
+    }
+    List<Mode.Task> isolated =
+        tasks.stream().map(task -> isolatedHubs.getOrDefault(task.name(), task)).toList();
+    return boundMakespanUs(isolated) <= Math.max(best.makespanUs, getTargetUs()) ? isolated : tasks;
+  }
+
+  private int getMaxWidth() {
+    return Math.max(1, pool.getEligibleWorkers().size() / hostLists.getReplicaCount());
   }
 
   private Candidate searchFixedHosts() {
@@ -141,7 +177,7 @@ final class ScheduleSearch {
 
   private Candidate searchWidths(double loadShare) {
     int workerCount = pool.getEligibleWorkers().size();
-    int maxWidth = Math.max(1, workerCount / hostLists.getReplicaCount());
+    int maxWidth = getMaxWidth();
     boolean canOverlap =
         maxWidth < MAX_OVERLAPPED_WIDTH && workerCount > maxWidth * hostLists.getReplicaCount();
     if (exceedsCapacity(workerCount)) {
@@ -234,7 +270,7 @@ final class ScheduleSearch {
 
   private int limitWidth(long width) {
     int currentWidth = hostLists.getCurrentWidth();
-    return Math.clamp(width, Math.max(1, currentWidth), currentWidth + movableCount);
+    return Math.clamp(width, Math.max(1, currentWidth), currentWidth + movableNames.size());
   }
 
   private Candidate searchVariants(int width, List<Integer> grainDivisors) {
@@ -304,10 +340,11 @@ final class ScheduleSearch {
 
   /** Rates a schedule by the bound that admission will compute. */
   private Candidate analyzeSchedule(Candidate candidate) {
-    return rateSchedule(
-        candidate.schedule,
-        ResponseTimeAnalysis.boundMakespanUs(
-            costs, timing, candidate.schedule.listPlacedTasks(), pool::getLoadUs));
+    return rateSchedule(candidate.schedule, boundMakespanUs(candidate.schedule.listPlacedTasks()));
+  }
+
+  private long boundMakespanUs(List<Mode.Task> tasks) {
+    return ResponseTimeAnalysis.boundMakespanUs(costs, timing, tasks, pool::getLoadUs);
   }
 
   private Candidate rateSchedule(ListSchedule schedule, long makespanUs) {

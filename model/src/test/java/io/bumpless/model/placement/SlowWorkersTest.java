@@ -6,6 +6,7 @@ import static io.bumpless.model.PlacedNetworks.createGrid;
 import static io.bumpless.model.PlacedNetworks.createMode;
 import static io.bumpless.model.PlacedNetworks.createPlacement;
 import static io.bumpless.model.PlacedNetworks.createTask;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bumpless.model.NodeRole;
@@ -13,10 +14,13 @@ import io.bumpless.model.Topology;
 import io.bumpless.model.analysis.AnalysisCache;
 import io.bumpless.model.analysis.Mode;
 import io.bumpless.model.placement.WorkerReplacements.Replacement;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -61,6 +65,26 @@ class SlowWorkersTest {
     assertThat(placed.mode().computeLoadsUs()).hasSize(90);
     assertThat(placed.mode().splitIntoRegions())
         .allMatch(region -> region.stream().map(Mode.Task::hosts).distinct().count() == 5);
+  }
+
+  @Test
+  void componentThatReadsManyRegionsGetsWorkersOfItsOwn() {
+    Mode grid = createGrid(20, 500);
+    String[] estimators =
+        IntStream.range(0, 20).mapToObj(index -> "r" + index + "-stage2-0").toArray(String[]::new);
+    List<Mode.Task> tasks = new ArrayList<>(grid.tasks());
+    tasks.add(createTask(createComponent("hub", 500, 3, estimators)));
+
+    Placement.Result placed =
+        Placement.planInitialNetwork(
+            createTopology(480, 5_000), new Mode(grid.timing(), grid.substations(), tasks));
+
+    assertThat(placed.isAdmitted()).isTrue();
+    List<String> hubHosts = requireNonNull(placed.mode().indexTasks().get("hub")).hosts();
+    assertThat(placed.mode().tasks())
+        .filteredOn(task -> !Collections.disjoint(task.hosts(), hubHosts))
+        .extracting(Mode.Task::name)
+        .containsExactly("hub");
   }
 
   @Test
