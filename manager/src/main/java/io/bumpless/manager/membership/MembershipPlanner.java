@@ -57,7 +57,7 @@ final class MembershipPlanner {
     for (GroupPlan group : listGroups()) {
       repairMembers(group).or(() -> finishChange(group)).ifPresent(edits::add);
     }
-    if (edits.isEmpty() && desired.transitions().isEmpty()) {
+    if (edits.isEmpty()) {
       edits.addAll(leaveSlowGateways(slowGateways));
     }
     // Balancing copies a group's history, so it moves one member at a time in a quiet cluster.
