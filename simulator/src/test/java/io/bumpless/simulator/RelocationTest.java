@@ -119,6 +119,46 @@ class RelocationTest {
   }
 
   @Test
+  void mildlySlowWorkerIsLeftOnlyOnceAnotherReplicaIsSlowToo() {
+    applyRelay(Probes.createProbe("a-relay", 1, "a"), Probes.createProbe("b-relay", 1, "b"));
+
+    startMildStalls("worker-0");
+    runSeconds(40);
+    assertThat(listRelocations()).isEmpty();
+    startMildStalls("worker-1");
+    runSeconds(40);
+
+    assertThat(listRelocations()).hasSize(1);
+    checkCycles();
+  }
+
+  @Test
+  void slowTargetOfAMoveIsReplaced() {
+    applyRelay(Probes.createRelay("a", "1", 200, Map.of("state_bytes", "" + (64 << 20))));
+    simulation.getNetwork().setNodeConditions("worker-3", createSlowLink(150));
+
+    var _ = testbed.callLeader(service -> service.setDrained("operator", "worker-0", true));
+    runSeconds(25);
+
+    assertThat(listRelocations())
+        .extracting(Relocation::worker, Relocation::spare)
+        .containsExactly(tuple("worker-3", "worker-6"));
+    assertThat(getRelay().nodes()).containsExactlyInAnyOrder("worker-6", "worker-1", "worker-2");
+    checkCycles();
+  }
+
+  @Test
+  void streamOfChangesDoesNotKeepReplicasOnASlowWorker() {
+    applyRelay(Probes.createProbe("a-relay", 1, "a"));
+    startStalls("worker-0");
+
+    applyVersionsFor(Duration.ofSeconds(15));
+
+    assertThat(getRelay().nodes()).hasSize(3).doesNotContain("worker-0");
+    checkCycles();
+  }
+
+  @Test
   void pinnedReplicasStay() {
     applyRelay(Probes.createProbe("a-relay", 1, "a", 0, 1, 2));
 
@@ -172,10 +212,7 @@ class RelocationTest {
   void replicasLeaveAWorkerWithASlowLink() {
     applyRelay(Probes.createProbe("a-relay", 1, "a"));
 
-    simulation
-        .getNetwork()
-        .setNodeConditions(
-            "worker-1", new SimulatedNetwork.Conditions(9_000_000, 10_000_000, 0, 0));
+    simulation.getNetwork().setNodeConditions("worker-1", createSlowLink(9));
     runSeconds(20);
 
     assertThat(getRelay().nodes()).hasSize(3).doesNotContain("worker-1");
@@ -203,7 +240,7 @@ class RelocationTest {
   void replicasThatSlowTheirOwnWorkerMoveLessAndLessOften() {
     applyRelay(Probes.createProbe("a-relay", 1, "a"));
     String[] host = {"worker-0"};
-    scheduleStall(() -> host[0]);
+    scheduleStall(() -> host[0], STALL_NS);
 
     for (int second = 0; second < 300; second++) {
       runSeconds(1);
@@ -265,6 +302,29 @@ class RelocationTest {
     checkCycles();
   }
 
+  @Test
+  void streamOfChangesDoesNotKeepAGroupOnASlowGateway() {
+    applyRelay(Probes.createProbe("a-relay", 1, "a"));
+    startStalls("gateway-0");
+
+    applyVersionsFor(Duration.ofSeconds(20));
+
+    assertThat(listUsedNodes(NodeRole.GATEWAY)).hasSize(3).doesNotContain("gateway-0");
+    checkCycles();
+  }
+
+  /** Submits each version of the relay as soon as the previous one is applied. */
+  private void applyVersionsFor(Duration duration) {
+    long endNs = simulation.getNowNs() + duration.toNanos();
+    for (int version = 2; simulation.getNowNs() < endNs; version++) {
+      long startNs = simulation.getNowNs();
+      testbed.operator.applyNetwork(
+          Probes.createNetwork(Probes.createProbe("a-relay", version, "a")));
+      assertThat(Duration.ofNanos(simulation.getNowNs() - startNs))
+          .isLessThan(Duration.ofSeconds(2));
+    }
+  }
+
   private List<String> listUsedNodes(NodeRole role) {
     return testbed.fetchStatus().nodes().stream()
         .filter(node -> node.role() == role && node.replicaCount() > 0)
@@ -279,18 +339,27 @@ class RelocationTest {
 
   /** Stops {@code worker} for half of the time from now on. */
   private void startStalls(String worker) {
-    scheduleStall(() -> worker);
+    scheduleStall(() -> worker, STALL_NS);
   }
 
-  private void scheduleStall(Supplier<String> worker) {
+  /** Stops {@code worker} for a fifth of the time from now on. */
+  private void startMildStalls(String worker) {
+    scheduleStall(() -> worker, 4 * STALL_NS);
+  }
+
+  private void scheduleStall(Supplier<String> worker, long meanGapNs) {
     simulation.schedule(
-        STALL_NS + random.nextLong(2 * STALL_NS),
+        STALL_NS + random.nextLong(2 * meanGapNs),
         () -> {
           if (isStalling) {
             simulation.getNode(worker.get()).stallProcess(STALL_NS);
-            scheduleStall(worker);
+            scheduleStall(worker, meanGapNs);
           }
         });
+  }
+
+  private static SimulatedNetwork.Conditions createSlowLink(long delayMs) {
+    return new SimulatedNetwork.Conditions(delayMs * 1_000_000, (delayMs + 1) * 1_000_000, 0, 0);
   }
 
   private void setSafeguard(Safeguard safeguard, boolean isEnabled) {

@@ -1,25 +1,21 @@
 package io.bumpless.manager.relocation;
 
-import static java.util.Objects.requireNonNull;
-
 import io.bumpless.manager.LeaderContext;
 import io.bumpless.manager.relocation.SlowNodeDetector.SlowNode;
 import io.bumpless.manager.state.AdministrationLog;
-import io.bumpless.manager.state.Change;
 import io.bumpless.manager.state.ClusterState;
+import io.bumpless.manager.state.Deployment;
 import io.bumpless.manager.state.DesiredState;
 import io.bumpless.manager.state.LogEntry;
-import io.bumpless.manager.state.Transition;
 import io.bumpless.manager.tracing.NodeDelay;
 import io.bumpless.protocol.api.ChangeState;
 import io.bumpless.protocol.api.Relocation;
 import io.bumpless.protocol.api.Safeguard;
 import io.bumpless.runtime.Scheduler;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -60,15 +56,10 @@ public final class RelocationDriver {
 
   /** Call it once a second. */
   public void advance() {
-    ClusterState state = context.getState();
-    DesiredState desired = state.getDesired();
-    Map<String, NodeDelay> delays = context.traces().getDelays();
-    long deadlineUs = desired.getTiming().deadlineUs();
-    // Finding the busy workers visits every component, which a quiet cluster is spared.
-    boolean isQuiet =
-        delays.values().stream().noneMatch(delay -> SlowNodeDetector.mayBeSlow(delay, deadlineUs));
-    List<SlowNode> slowWorkers =
-        detector.findSlowNodes(isQuiet ? Map.of() : selectBusyWorkers(delays), deadlineUs);
+    DesiredState desired = context.getState().getDesired();
+    DeadlineRisk risk =
+        new DeadlineRisk(context.traces().getDelays(), desired.getTiming().deadlineUs());
+    List<SlowNode> slowWorkers = findSlowWorkers(desired.deployment(), risk);
     boolean isDeferred = checkDeferral();
     if (slowWorkers.isEmpty()
         || isPlanning
@@ -78,73 +69,70 @@ public final class RelocationDriver {
       return;
     }
     isPlanning = true;
-    long changeSequence = state.getChanges().getLastSequence();
     RelocationPlanner planner =
         new RelocationPlanner(
             context.topology(),
             desired,
             context.monitor().observe(),
-            delays,
+            risk,
             new RelocationHistory(
-                state.getAdministration().listRelocations(),
-                context.environment().clock().getUnixUs()),
-            collectReservedStreamIds());
+                context.getState().getAdministration().listRelocations(),
+                context.environment().clock().getUnixUs()));
     context
         .environment()
         .scheduler()
         .submit(
             Scheduler.Lane.BULK,
             () -> planner.planBatch(slowWorkers, context.traces().getSlowNodes()),
-            batch -> proposeBatch(batch, desired.version(), changeSequence));
+            this::proposeBatch);
   }
 
-  private Map<String, NodeDelay> selectBusyWorkers(Map<String, NodeDelay> delays) {
+  /** Returns the busy workers that are slow and endanger deadlines, the slowest first. */
+  private List<SlowNode> findSlowWorkers(Deployment deployment, DeadlineRisk risk) {
+    // Finding the busy workers visits every component, which a quiet cluster is spared.
+    boolean isQuiet =
+        risk.delays().values().stream()
+            .noneMatch(delay -> SlowNodeDetector.mayBeSlow(delay, risk.deadlineUs()));
+    List<List<String>> hostLists =
+        isQuiet
+            ? List.of()
+            : deployment.components().values().stream()
+                .map(component -> component.hosting().targets())
+                .distinct()
+                .toList();
     Map<String, NodeDelay> busyDelays = new HashMap<>();
-    context.getState().getDesired().deployment().components().values().stream()
-        .map(component -> component.hosting().targets())
-        .distinct()
+    hostLists.stream()
         .flatMap(List::stream)
-        .forEach(worker -> busyDelays.computeIfAbsent(worker, delays::get));
-    return busyDelays;
+        .forEach(worker -> busyDelays.computeIfAbsent(worker, risk.delays()::get));
+    return detector.findSlowNodes(busyDelays, risk.deadlineUs()).stream()
+        .filter(worker -> risk.isEndangeredBy(worker, hostLists))
+        .toList();
   }
 
-  /** A change that is being placed counts on the present hosts, so it always defers relocations. */
   private boolean checkDeferral() {
     ClusterState state = context.getState();
-    boolean isChanging = false;
-    for (Change change : state.getChanges().getUnfinished()) {
-      if (change.state() == ChangeState.QUEUED && state.getOrder().findBlocker(change) == null) {
-        return true;
-      }
-      isChanging |= change.state() == ChangeState.PREPARING || change.isCommitted();
-    }
+    boolean isChanging =
+        state.getChanges().getUnfinished().stream()
+            .anyMatch(
+                change ->
+                    change.state() == ChangeState.QUEUED
+                        ? state.getOrder().findBlocker(change) == null
+                        : change.state() == ChangeState.PREPARING || change.isCommitted());
     if (!isChanging) {
       lastUndeferredNs = getMonotonicNs();
     }
     return isChanging && getMonotonicNs() - lastUndeferredNs < MAX_DEFERRAL_NS;
   }
 
-  /** A preparation would wait for the new host of any component that it rehearses. */
-  private Set<Integer> collectReservedStreamIds() {
-    Set<Integer> streamIds = new HashSet<>();
-    for (Transition transition : context.getState().getDesired().transitions()) {
-      transition.edits().forEach(edit -> streamIds.add(edit.streamId()));
-      Change change = requireNonNull(context.getState().getChanges().find(transition.changeId()));
-      if (change.state() == ChangeState.PREPARING) {
-        streamIds.addAll(transition.rehearsedStreamIds());
-      }
-    }
-    return streamIds;
+  private void proposeBatch(Optional<LogEntry.Relocate> batch) {
+    isPlanning = false;
+    batch.ifPresent(this::proposeEntry);
   }
 
-  private void proposeBatch(RelocationPlanner.Batch batch, long baseVersion, long changeSequence) {
-    isPlanning = false;
-    if (batch.relocations().isEmpty() || baseVersion != context.getState().getDesired().version()) {
-      return;
-    }
+  private void proposeEntry(LogEntry.Relocate entry) {
     nextBatchNs = getMonotonicNs() + BATCH_INTERVAL_NS;
     lastUndeferredNs = getMonotonicNs();
-    for (Relocation relocation : batch.relocations()) {
+    for (Relocation relocation : entry.relocations()) {
       LOGGER.info(
           "Proposing to move {} replicas from the slow {} to {}: cause={}, lateness_us={}",
           relocation.replicaCount(),
@@ -154,8 +142,7 @@ public final class RelocationDriver {
           relocation.latenessUs());
       context.environment().pathCounter().countPath(RarePath.SLOW_WORKER_LEFT);
     }
-    context.propose(
-        new LogEntry.Relocate(baseVersion, changeSequence, batch.hostings(), batch.relocations()));
+    context.propose(entry);
   }
 
   private long getMonotonicNs() {

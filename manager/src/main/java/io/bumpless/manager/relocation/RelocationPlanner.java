@@ -9,6 +9,8 @@ import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.Deployment;
 import io.bumpless.manager.state.DesiredState;
 import io.bumpless.manager.state.Hosting;
+import io.bumpless.manager.state.LogEntry;
+import io.bumpless.manager.state.RelocationConflicts;
 import io.bumpless.manager.tracing.NodeDelay;
 import io.bumpless.model.Topology;
 import io.bumpless.model.analysis.Mode;
@@ -23,6 +25,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -37,19 +40,18 @@ final class RelocationPlanner {
   /** Masking a stall costs a round trip between sites, so it counts this little by itself. */
   private static final int OWN_RISK_DIVISOR = 4;
 
-  /** The relocations that start together, and the hostings that they change, by stream. */
-  record Batch(List<Relocation> relocations, Map<Integer, Hosting> hostings) {
-    static final Batch EMPTY = new Batch(List.of(), Map.of());
-  }
+  /** A worker that still copies states is replaced once it has been slow for this long. */
+  private static final int MIN_SLOW_LOADING_SECONDS = 5;
 
   private final Topology topology;
   private final DesiredState desired;
   private final Observation observation;
+  private final DeadlineRisk risk;
   private final Map<String, NodeDelay> delays;
   private final RelocationHistory history;
 
-  /** The components that a change in progress waits for, or places itself. */
-  private final Set<Integer> reservedStreamIds;
+  /** The workers that a change in progress places replicas on, or moves replicas from. */
+  private final Set<String> reservedWorkers;
 
   private final Map<String, DeployedComponent> componentsByName = new HashMap<>();
 
@@ -57,19 +59,19 @@ final class RelocationPlanner {
       Topology topology,
       DesiredState desired,
       Observation observation,
-      Map<String, NodeDelay> delays,
-      RelocationHistory history,
-      Set<Integer> reservedStreamIds) {
+      DeadlineRisk risk,
+      RelocationHistory history) {
     this.topology = topology;
     this.desired = desired;
     this.observation = observation;
-    this.delays = delays;
+    this.risk = risk;
+    delays = risk.delays();
     this.history = history;
-    this.reservedStreamIds = reservedStreamIds;
+    reservedWorkers = RelocationConflicts.findReservedWorkers(desired);
   }
 
   /** {@code slowWorkers} has the slowest first. Status calls {@code flaggedNodes} slow. */
-  Batch planBatch(List<SlowNode> slowWorkers, Set<String> flaggedNodes) {
+  Optional<LogEntry.Relocate> planBatch(List<SlowNode> slowWorkers, Set<String> flaggedNodes) {
     Deployment deployment = desired.deployment();
     Deployment overlap = desired.createOverlap();
     Set<String> candidates = findCandidates();
@@ -77,7 +79,7 @@ final class RelocationPlanner {
     if (slowWorkers.stream().flatMap(receivers::listFasterThan).findAny().isEmpty()
         || deployment.components().values().stream()
             .anyMatch(component -> component.trust().dispute() != null)) {
-      return Batch.EMPTY;
+      return Optional.empty();
     }
     deployment
         .listRunningComponents()
@@ -90,11 +92,14 @@ final class RelocationPlanner {
     Map<String, SlowNode> pairedWorkers = new HashMap<>();
     int maxCount = countFreeSlots(deployment);
     for (SlowNode worker : sortByRisk(slowWorkers, replacements)) {
-      if (pairedWorkers.size() < maxCount && pairWorker(worker, receivers, replacements)) {
+      if ((pairedWorkers.size() < maxCount || isLoadingSlowly(worker))
+          && pairWorker(worker, receivers, replacements)) {
         pairedWorkers.put(worker.name(), worker);
       }
     }
-    return createBatch(replacements.listAdmitted(), pairedWorkers);
+    return Optional.of(replacements.listAdmitted())
+        .filter(admitted -> !admitted.isEmpty())
+        .map(admitted -> createEntry(admitted, pairedWorkers));
   }
 
   /** A worker that has not been measured is not trusted. */
@@ -102,6 +107,7 @@ final class RelocationPlanner {
     Set<String> workers = new HashSet<>(observation.workers().keySet());
     workers.retainAll(delays.keySet());
     workers.removeIf(history::isQuarantined);
+    workers.removeAll(reservedWorkers);
     desired.drainedNodes().forEach(workers::remove);
     return workers;
   }
@@ -140,11 +146,11 @@ final class RelocationPlanner {
   private boolean pairWorker(
       SlowNode worker, Receivers receivers, WorkerReplacements replacements) {
     List<Mode.Task> tasks = replacements.listMovableTasks(worker.name());
-    long stateBytes = tasks.stream().mapToLong(Mode.Task::stateBytes).sum();
     if (tasks.isEmpty()
         || receivers.isRemoved(worker.name())
+        || reservedWorkers.contains(worker.name())
         || history.isHeld(worker.name())
-        || !worker.justifiesCopying(stateBytes)
+        || !(isLoadingSlowly(worker) || isWorthLeaving(worker, tasks))
         || !tasks.stream().allMatch(task -> canLeave(getComponent(task), worker.name()))) {
       return false;
     }
@@ -158,14 +164,33 @@ final class RelocationPlanner {
     return false;
   }
 
-  /** A component that is degraded or moving is left to repair. */
+  /** A move that is under way ends first. */
+  private boolean isWorthLeaving(SlowNode worker, List<Mode.Task> tasks) {
+    return worker.justifiesCopying(tasks.stream().mapToLong(Mode.Task::stateBytes).sum())
+        && tasks.stream()
+            .map(task -> getComponent(task).hosting())
+            .allMatch(hosting -> hosting.targets().containsAll(hosting.hosts()));
+  }
+
+  /** Returns true if a spare would probably have the states that {@code worker} copies first. */
+  private boolean isLoadingSlowly(SlowNode worker) {
+    WorkerReport.Status status = observation.workers().get(worker.name());
+    return status != null
+        && risk.isSevere(worker)
+        && worker.slowSeconds() >= MIN_SLOW_LOADING_SECONDS
+        && status.transfers().stream()
+                .filter(transfer -> !transfer.isMigration())
+                .mapToLong(transfer -> transfer.totalBytes() - 2 * transfer.completedBytes())
+                .sum()
+            > 0;
+  }
+
+  /** A component that is degraded is left to repair. */
   private boolean canLeave(DeployedComponent component, String worker) {
     Hosting hosting = component.hosting();
-    return !reservedStreamIds.contains(component.streamId())
-        && hosting.targets().containsAll(hosting.hosts())
-        && hosting.voters().isEmpty()
+    return hosting.voters().isEmpty()
         && observation.isUp(worker)
-        && hosting.hosts().stream()
+        && hosting.targets().stream()
             .filter(host -> !host.equals(worker))
             .allMatch(peer -> canStandIn(peer, worker, component));
   }
@@ -187,9 +212,10 @@ final class RelocationPlanner {
         .allMatch(tick -> staying.findDigest(streamId, tick) != null);
   }
 
-  private Batch createBatch(List<Replacement> admitted, Map<String, SlowNode> workersByName) {
+  private LogEntry.Relocate createEntry(List<Replacement> admitted, Map<String, SlowNode> workersByName) {
     List<Relocation> relocations = new ArrayList<>();
     Map<Integer, Hosting> hostings = new TreeMap<>();
+    Map<Integer, Hosting> replacedHostings = new TreeMap<>();
     for (Replacement replacement : admitted) {
       relocations.add(
           history.createRelocation(
@@ -199,12 +225,13 @@ final class RelocationPlanner {
               replacement.tasks().size()));
       for (Mode.Task task : replacement.tasks()) {
         DeployedComponent component = getComponent(task);
+        replacedHostings.put(component.streamId(), component.hosting());
         hostings.put(
             component.streamId(),
             component.hosting().addTargets(replacement.replaceHost(task.hosts())));
       }
     }
-    return new Batch(relocations, hostings);
+    return new LogEntry.Relocate(desired.version(), hostings, replacedHostings, relocations);
   }
 
   private DeployedComponent getComponent(Mode.Task task) {

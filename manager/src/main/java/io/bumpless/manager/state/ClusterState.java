@@ -225,8 +225,8 @@ public final class ClusterState {
         }
       }
       case LogEntry.Relocate relocate -> {
-        if (relocate.baseVersion() == desired.version()
-            && relocate.changeSequence() == changes.getLastSequence()) {
+        if (relocate.baseVersion() >= maintenanceVersion
+            && RelocationConflicts.isApplicable(relocate, desired)) {
           desired =
               desired.withDeployment(index, desired.deployment().withHostings(relocate.hostings()));
           maintenanceVersion = index;

@@ -145,15 +145,14 @@ public sealed interface LogEntry {
   }
 
   /**
-   * Starts moves off slow workers, if the desired state still has {@code baseVersion}, and no
-   * change was submitted after {@code changeSequence}. Such a change may be placed without these
-   * moves.
+   * Starts moves off slow workers, as planned for the desired state of {@code baseVersion}. Like a
+   * {@link Maintain}, it outlasts changes, unless they have {@link RelocationConflicts} with it.
    */
   @Since(4)
   record Relocate(
       long baseVersion,
-      long changeSequence,
       Map<Integer, Hosting> hostings,
+      Map<Integer, Hosting> replacedHostings,
       List<Relocation> relocations)
       implements LogEntry {}
 
