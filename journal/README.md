@@ -97,6 +97,7 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Refusing the inputs that overload a gateway](load-shedding.md)
 - [Parallel tests](parallel-tests.md)
 - [Real-time scheduling of the event loops](real-time-scheduling.md)
+- [Workers with one core](one-core-workers.md)
 - [Deleting files without stalling fsyncs](file-deletion.md)
 - [What limits a move of 2 GiB](move-speed.md)
 - [How long commands and changes take](command-times.md)

@@ -8,11 +8,13 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Decides whether a slow worker endangers deadlines. Hedged frames mask one slow replica, so a cycle
- * is late only while a second one stalls too. See journal/leaving-slow-workers.md.
+ * Decides whether a slow worker endangers deadlines. Hedged frames mask one slow replica, so a
+ * cycle is late only while a second one stalls too. See journal/leaving-slow-workers.md.
  */
 record DeadlineRisk(Map<String, NodeDelay> delays, long deadlineUs) {
-  /** A replica masks another's stalls while its own delay is under this fraction of the deadline. */
+  /**
+   * A replica masks another's stalls while its own delay is under this fraction of the deadline.
+   */
   private static final int MASKING_DEADLINE_DIVISOR = 128;
 
   /** A worker that is later than this fraction is as good as down, whatever its peers are. */

@@ -212,7 +212,8 @@ final class RelocationPlanner {
         .allMatch(tick -> staying.findDigest(streamId, tick) != null);
   }
 
-  private LogEntry.Relocate createEntry(List<Replacement> admitted, Map<String, SlowNode> workersByName) {
+  private LogEntry.Relocate createEntry(
+      List<Replacement> admitted, Map<String, SlowNode> workersByName) {
     List<Relocation> relocations = new ArrayList<>();
     Map<Integer, Hosting> hostings = new TreeMap<>();
     Map<Integer, Hosting> replacedHostings = new TreeMap<>();

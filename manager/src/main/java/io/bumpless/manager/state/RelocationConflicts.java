@@ -5,8 +5,8 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * Which relocations may start beside the changes in progress. A relocation only renames a worker, so
- * it commutes with every change that adds no replica there, and removes none.
+ * Which relocations may start beside the changes in progress. A relocation only renames a worker,
+ * so it commutes with every change that adds no replica there, and removes none.
  */
 public final class RelocationConflicts {
   private RelocationConflicts() {}

@@ -157,7 +157,9 @@ final class ScheduleSearch {
     for (int index = 0; index < hubCount; index++) {
       Mode.Task hub = hubs.get(index);
       Processor.Capacity spare = capacities.get(width + index);
-      if (spare.otherLoadUs() == 0 && spare.sharingCount() == 1 && hub.stateBytes() <= spare.freeBytes()) {
+      if (spare.otherLoadUs() == 0
+          && spare.sharingCount() == 1
+          && hub.stateBytes() <= spare.freeBytes()) {
         isolatedHubs.put(hub.name(), hub.withFirstHosts(spare.hosts(), hub.plannedFinishUs()));
       }
     }
