@@ -59,7 +59,7 @@ public final class Gateway implements Role {
     this.environment = environment;
     this.settings = settings;
     hub = new StreamHub(environment, null);
-    sealer = new GroupSealer(environment, hub, settings);
+    sealer = new GroupSealer(environment, hub, settings, this::pingSubstation);
     delivery = new Delivery(environment, hub, sealer, settings.resultRetention());
     retention =
         new HistoryRetention(
@@ -129,6 +129,10 @@ public final class Gateway implements Role {
 
   public SealingCounters getCounters() {
     return sealer.getCounters();
+  }
+
+  private long pingSubstation(String substation) {
+    return delivery.pingSubstation(substation);
   }
 
   private void handleCommand(String sender, GatewayCommand command) {

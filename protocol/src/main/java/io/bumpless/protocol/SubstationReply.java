@@ -33,6 +33,11 @@ public sealed interface SubstationReply extends Message {
   record SessionStatus(long sessionId, long generation, long directoryVersion, int rateHz)
       implements SubstationReply {}
 
+  /** Asks for a {@link SubstationRequest.Pong} at once, or the session's inputs are not awaited. */
+  @Since(2)
+  @Tag(7)
+  record Ping(long sessionId) implements SubstationReply {}
+
   /** Answers and commands, packed by {@link io.bumpless.protocol.substation.ResultEntry}. */
   record Results(long sessionId, byte[] batch) implements SubstationReply {}
 

@@ -40,6 +40,14 @@ public sealed interface SubstationRequest extends Message {
   /** Keeps the session open, and asks for a {@link SubstationReply.SessionStatus}. */
   record Heartbeat(long sessionId) implements SubstationRequest {}
 
+  /**
+   * Answers a {@link SubstationReply.Ping}. Only a session that has sent one since its last {@link
+   * Attach} is pinged.
+   */
+  @Since(2)
+  @Tag(10)
+  record Pong(long sessionId) implements SubstationRequest {}
+
   /** Sensor inputs, packed by {@link io.bumpless.protocol.substation.InputEntry}. */
   record Inputs(long sessionId, byte[] batch) implements SubstationRequest {}
 

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -51,6 +52,9 @@ final class LatencyCommand implements Runnable {
   @Option(names = "--site-outage-seconds", description = "Cuts site 0 off, from second 2 on.")
   private long siteOutageSeconds;
 
+  @Option(names = "--site-substations", description = "Cuts every third substation off with it.")
+  private boolean hasSiteSubstations;
+
   @Option(names = "--step-time-factor", description = "A step's time as a share of wcet_us.")
   private double stepTimeFactor = 0.4;
 
@@ -85,8 +89,13 @@ final class LatencyCommand implements Runnable {
                 new Topology.Link("zone-0", "zone-2", linkDelaysUs[1]),
                 new Topology.Link("zone-1", "zone-2", linkDelaysUs[2])));
     LatencyRun.CpuCosts costs = new LatencyRun.CpuCosts(stepTimeFactor, 1000 * messageCpuUs);
+    List<String> siteSubstations =
+        IntStream.range(0, hasSiteSubstations ? network.substations().size() : 0)
+            .filter(index -> index % 3 == 0)
+            .mapToObj(index -> network.substations().get(index).name())
+            .toList();
     for (long seed : seeds) {
-      LatencyRun run = new LatencyRun(seed, topology, network, costs);
+      LatencyRun run = new LatencyRun(seed, topology, network, costs, siteSubstations);
       if (isRelocationDisabled) {
         run.disableRelocation();
       }

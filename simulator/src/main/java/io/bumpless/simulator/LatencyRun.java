@@ -13,12 +13,15 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /** Measures the missed cycles and the latency of one network in virtual time. */
 final class LatencyRun {
+  static final String SITE_CLIENT = "site-client";
+
   private static final Duration WARM_UP = Duration.ofSeconds(2);
 
   /**
@@ -69,12 +72,26 @@ final class LatencyRun {
   final Testbed testbed;
 
   private final Network network;
+  private final Set<String> siteSubstations;
 
-  /** Starts a cluster that runs {@code network}, and sends every input of every substation. */
   LatencyRun(long seed, Topology topology, Network network, CpuCosts costs) {
+    this(seed, topology, network, costs, List.of());
+  }
+
+  /**
+   * Starts a cluster that runs {@code network}, and sends every input of every substation.
+   *
+   * @param siteSubstations those whose client an outage of a zone cuts off. They are not measured
+   */
+  LatencyRun(
+      long seed, Topology topology, Network network, CpuCosts costs, List<String> siteSubstations) {
     this.network = network;
+    this.siteSubstations = Set.copyOf(siteSubstations);
     testbed = new Testbed(new Simulation(seed), topology, network.timing());
     testbed.feed.setDropProbability(0);
+    if (!siteSubstations.isEmpty()) {
+      testbed.feed.addClient(SITE_CLIENT, siteSubstations);
+    }
     testbed.operator.applyNetwork(network);
     for (Topology.Node member : topology.nodes()) {
       SimulatedNode node = testbed.simulation.getNode(member.name());
@@ -98,11 +115,13 @@ final class LatencyRun {
     var _ = testbed.callLeader(service -> service.setSafeguard("administrator", request));
   }
 
-  /** Cuts {@code zone} off from all other nodes and the client, from {@code delay} on. */
+  /** Cuts {@code zone} off from all other nodes and the first client, from {@code delay} on. */
   void scheduleZoneOutage(String zone, Duration delay, Duration duration) {
     testbed.simulation.schedule(
         delay.toNanos(),
-        () -> testbed.simulation.schedule(duration.toNanos(), testbed.cluster.isolateZone(zone)));
+        () ->
+            testbed.simulation.schedule(
+                duration.toNanos(), testbed.cluster.isolateZone(zone, SITE_CLIENT)));
   }
 
   /**
@@ -130,6 +149,7 @@ final class LatencyRun {
     List<CycleResult> cycles =
         testbed.feed.getResults().values().stream()
             .filter(cycle -> cycle.tick() >= firstTick && cycle.input() != InputAnswer.UNSENT)
+            .filter(cycle -> !siteSubstations.contains(cycle.substation()))
             .toList();
     return new Result(
         cycles.size(),

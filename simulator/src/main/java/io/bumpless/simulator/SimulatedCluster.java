@@ -24,7 +24,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 
 /** The production managers, gateways and workers on simulated machines. */
 final class SimulatedCluster {
@@ -113,14 +112,13 @@ final class SimulatedCluster {
     return isolateNodes(Set.of(node), isOneWay);
   }
 
-  /** Like {@link #isolateNode}, for all nodes of {@code zone}, which still reach each other. */
-  Runnable isolateZone(String zone) {
-    return isolateNodes(
-        topology.nodes().stream()
-            .filter(node -> node.zone().equals(zone))
-            .map(Topology.Node::name)
-            .collect(Collectors.toSet()),
-        false);
+  /** Like {@link #isolateNode}, for {@code clients} and the nodes of {@code zone} together. */
+  Runnable isolateZone(String zone, String... clients) {
+    Set<String> names = new HashSet<>(List.of(clients));
+    topology.nodes().stream()
+        .filter(node -> node.zone().equals(zone))
+        .forEach(node -> names.add(node.name()));
+    return isolateNodes(names, false);
   }
 
   private Runnable isolateNodes(Set<String> nodes, boolean isOneWay) {

@@ -1,7 +1,6 @@
 package io.bumpless.simulator;
 
 import static io.bumpless.simulator.NetworkGenerator.TIMING;
-import static java.util.Objects.requireNonNull;
 
 import io.bumpless.client.substation.CycleResult;
 import io.bumpless.client.substation.InputAnswer;
@@ -13,6 +12,8 @@ import io.bumpless.model.Timing;
 import io.bumpless.protocol.SubstationReply;
 import io.bumpless.runtime.simulation.SimulatedNode;
 import io.bumpless.runtime.simulation.Simulation;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -21,23 +22,25 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 
 /** Plays the substations through the production client, and records what they send and receive. */
 final class SubstationFeed implements SubstationListener {
   record CycleId(String substation, long tick) {}
 
+  private record Client(SimulatedNode node, SubstationRole role) {}
+
   private final Simulation simulation;
   private final Timing timing;
   private final RandomGenerator random;
-  private final SimulatedNode node;
+  private final List<String> gateways;
+  private final List<Client> clients = new ArrayList<>();
+  private final Map<String, Client> clientsBySubstation = new HashMap<>();
   private final Map<CycleId, byte[]> sentPayloads = new LinkedHashMap<>();
   private final Map<CycleId, CycleResult> results = new LinkedHashMap<>();
 
   /** The client reads absent links only from groups that it knows, also if it never fed them. */
   private final Set<String> unregisteredSubstations = new LinkedHashSet<>();
 
-  private @Nullable SubstationRole role;
   private List<String> substations = List.of();
   private double dropProbability = 0.03;
   private long lastTick;
@@ -50,15 +53,25 @@ final class SubstationFeed implements SubstationListener {
     this.simulation = simulation;
     this.timing = timing;
     random = simulation.splitRandom();
-    node =
+    this.gateways = gateways;
+    addClient("client", List.of());
+    scheduleTick(timing.getTickAt(simulation.getUnixUs()) + 1);
+  }
+
+  /** Starts a client on the node {@code name}, which takes over {@code ownSubstations}. */
+  void addClient(String name, List<String> ownSubstations) {
+    CompletableFuture<SubstationRole> role = new CompletableFuture<>();
+    SimulatedNode node =
         simulation.addNode(
-            "client",
+            name,
             environment -> {
-              role = new SubstationRole(environment, new SubstationOptions(gateways, timing), this);
-              return role;
+              role.complete(
+                  new SubstationRole(environment, new SubstationOptions(gateways, timing), this));
+              return role.join();
             });
     node.start();
-    scheduleTick(timing.getTickAt(simulation.getUnixUs()) + 1);
+    clients.add(new Client(node, role.getNow(null)));
+    ownSubstations.forEach(substation -> clientsBySubstation.put(substation, clients.getLast()));
   }
 
   /** Feeds exactly {@code substations} from now on, each once the client has located it. */
@@ -104,9 +117,9 @@ final class SubstationFeed implements SubstationListener {
   /** Stops sending, and runs the simulation until every sent cycle has its result. */
   void drainCycles() {
     substations = List.of();
-    SubstationRole client = requireNonNull(role);
     if (!simulation.runUntil(
-        () -> client.getOutstandingCount() == 0, SimulationRun.PROGRESS_TIMEOUT)) {
+        () -> clients.stream().allMatch(client -> client.role().getOutstandingCount() == 0),
+        SimulationRun.PROGRESS_TIMEOUT)) {
       throw new AssertionError(
           "no progress: no result for "
               + sentPayloads.keySet().stream()
@@ -119,8 +132,10 @@ final class SubstationFeed implements SubstationListener {
   /** Runs the simulation until the result logs have returned the absent links. */
   Set<SubstationReply.AbsentLink> readAbsentLinks(long firstTick) {
     CompletableFuture<List<SubstationReply.AbsentLink>> links = new CompletableFuture<>();
-    node.execute(
-        () -> requireNonNull(role).readAbsentLinks(firstTick, lastTick + 1, links::complete));
+    Client first = clients.getFirst();
+    first
+        .node()
+        .execute(() -> first.role().readAbsentLinks(firstTick, lastTick + 1, links::complete));
     if (!simulation.runUntil(links::isDone, SimulationRun.PROGRESS_TIMEOUT)) {
       throw new AssertionError("no progress: the result logs do not return the absent links");
     }
@@ -140,23 +155,29 @@ final class SubstationFeed implements SubstationListener {
     simulation.schedule(
         1000 * delayUs,
         () -> {
-          node.execute(() -> sendInputs(tick));
+          clients.forEach(client -> client.node().execute(() -> sendInputs(client, tick)));
           scheduleTick(tick + 1);
         });
   }
 
-  private void sendInputs(long tick) {
-    SubstationRole client = requireNonNull(role);
+  private void sendInputs(Client client, long tick) {
+    SubstationRole role = client.role();
     for (String substation : substations) {
-      if (client.isLocated(substation) && random.nextDouble() >= dropProbability) {
+      if (isFedBy(client, substation)
+          && role.isLocated(substation)
+          && random.nextDouble() >= dropProbability) {
         byte[] payload = new byte[random.nextInt(1, 40)];
         random.nextBytes(payload);
         sentPayloads.put(new CycleId(substation, tick), payload);
-        client.sendInput(new SensorInput(substation, tick, payload));
+        role.sendInput(new SensorInput(substation, tick, payload));
         lastTick = tick;
       }
     }
-    unregisteredSubstations.forEach(client::isLocated);
-    unregisteredSubstations.clear();
+    unregisteredSubstations.stream().filter(name -> isFedBy(client, name)).forEach(role::isLocated);
+    unregisteredSubstations.removeIf(name -> isFedBy(client, name));
+  }
+
+  private boolean isFedBy(Client client, String substation) {
+    return clientsBySubstation.getOrDefault(substation, clients.getFirst()).equals(client);
   }
 }

@@ -134,6 +134,11 @@ final class GatewaySession {
     sendRequest(new SubstationRequest.Heartbeat(sessionId));
   }
 
+  /** Answers a ping. After an attach, it tells the gateway that this client does so. */
+  void sendPong() {
+    sendRequest(new SubstationRequest.Pong(sessionId));
+  }
+
   void locateSubstations(List<String> names) {
     RequestParts.splitList(names, name -> name)
         .forEach(part -> sendRequest(new SubstationRequest.Locate(part)));
@@ -177,13 +182,13 @@ final class GatewaySession {
     var parts =
         RequestParts.splitList(bindingsByHandle.values(), SubstationRequest.Binding::substation);
     hasAttachParts = parts.size() > 1;
-    if (!hasAttachParts) {
-      sendRequest(new SubstationRequest.Attach(sessionId, generation, parts.getFirst()));
-      return;
-    }
     for (int index = 0; index < parts.size(); index++) {
-      long encoded = new AttachPart(generation, index, parts.size()).encodeGeneration();
+      long encoded =
+          hasAttachParts
+              ? new AttachPart(generation, index, parts.size()).encodeGeneration()
+              : generation;
       sendRequest(new SubstationRequest.Attach(sessionId, encoded, parts.get(index)));
     }
+    sendPong();
   }
 }

@@ -132,6 +132,7 @@ public final class SubstationRole implements Role {
     switch (reply) {
       case SubstationReply.Results results -> handleResults(results);
       case SubstationReply.SessionStatus status -> handleStatus(sender, status);
+      case SubstationReply.Ping _ -> routes.getSession(sender).sendPong();
       case SubstationReply.Locations locations -> {
         if (routes.applyLocations(locations, tracker.getComparisonEndUs())) {
           tracker.retransmitInputs();

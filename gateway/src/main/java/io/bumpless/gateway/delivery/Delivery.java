@@ -118,6 +118,11 @@ public final class Delivery {
     server.handleRequest(client, request);
   }
 
+  /** See {@link SubstationProbe#pingSubstation}. */
+  public long pingSubstation(String substation) {
+    return context.sessions().pingSubstation(substation);
+  }
+
   public void handlePeerMessage(String peer, ResultPeerMessage message) {
     switch (message) {
       case ResultPeerMessage.FetchHistory request -> context.repairs().serveHistory(peer, request);

@@ -33,6 +33,7 @@ final class GroupMember {
   private final VoteLagMonitor voteLags;
   private final PeerLateness lateness;
   private final InputSources sources;
+  private final LostSiteDetector lostSites;
   private final InputCollector collector;
   private final DelayedInputs delayedInputs;
   private final Consensus consensus;
@@ -75,6 +76,7 @@ final class GroupMember {
     lateness = new PeerLateness(members);
     time = new MemberTime(members, decided, context);
     sources = new InputSources(members);
+    lostSites = new LostSiteDetector(sources, lateness, context.probe());
     collector = new InputCollector(context.inputBudget());
     delayedInputs = new DelayedInputs(groupId, context, this::requestPoll);
     consensus = new Consensus(members, decided, stored, context, this::requestPoll);
@@ -109,6 +111,7 @@ final class GroupMember {
   void submitInput(String substation, long tick, Value payload) {
     InputSources.Source source = sources.recordContact(substation);
     if (source != null) {
+      source.inputTick = tick;
       for (int index = 0; index < source.streamIds.size(); index++) {
         collector.storeInput(tick, source.streamIds.getInt(index), payload);
       }
@@ -223,7 +226,11 @@ final class GroupMember {
     lateness.recordOwnEstimate(consensus.getSentEndTick(), nowNs);
     voteLags.recordDecisions(decided.getEndTick(), nowNs);
     recovery.finishIfComplete();
-    nextPollNs = startTicks(timing, nowNs);
+    if (sources.setLostSources(
+        lostSites.findLostSources(decided.getEndTick(), timing, nowNs), nowNs)) {
+      sendProgress();
+    }
+    nextPollNs = Math.min(startTicks(timing, nowNs), lostSites.getNextTimeoutNs());
     nextPollNs = Math.min(nextPollNs, consensus.advanceRounds(nowNs));
     nextPollNs = Math.min(nextPollNs, fetcher.poll(nowNs));
   }

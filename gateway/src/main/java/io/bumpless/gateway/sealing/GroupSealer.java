@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.bumpless.gateway.GatewaySettings;
 import io.bumpless.gateway.delivery.SealedTick;
 import io.bumpless.gateway.delivery.Sealer;
+import io.bumpless.gateway.delivery.SubstationProbe;
 import io.bumpless.model.Value;
 import io.bumpless.protocol.GatewayAssignment;
 import io.bumpless.protocol.GatewayAssignment.GroupRevision;
@@ -48,7 +49,8 @@ public final class GroupSealer implements Sealer {
   private long nextHeartbeatNs;
   private boolean hasStatusChange;
 
-  public GroupSealer(Environment environment, StreamHub hub, GatewaySettings settings) {
+  public GroupSealer(
+      Environment environment, StreamHub hub, GatewaySettings settings, SubstationProbe probe) {
     SealLog sealLog = new SealLog(environment, settings);
     context =
         new SealingContext(
@@ -61,6 +63,7 @@ public final class GroupSealer implements Sealer {
             new ExpiryClock(),
             new HashMap<>(),
             new SealingCounters(),
+            probe,
             () -> hasStatusChange = true);
   }
 

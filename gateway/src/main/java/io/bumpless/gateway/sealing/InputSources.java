@@ -25,13 +25,19 @@ final class InputSources {
 
   /** One substation. */
   static final class Source {
+    final String name;
+
     /** One stream, or two while the substation's name is being reused. */
     final IntArrayList streamIds = new IntArrayList();
+
+    /** The tick of the input that has arrived last. */
+    long inputTick;
 
     /** A value of {@link #runningNs}. */
     private long heardNs;
 
-    private Source(long heardNs) {
+    private Source(String name, long heardNs) {
+      this.name = name;
       this.heardNs = heardNs;
     }
   }
@@ -39,6 +45,7 @@ final class InputSources {
   private final SubstationVote disconnections;
   private final IntHashSet disconnectedStreamIds = new IntHashSet();
   private Map<String, Source> sourcesByName = new HashMap<>();
+  private List<Source> lostSources = List.of();
 
   /** The time for which this gateway has been able to hear substations. */
   private long runningNs;
@@ -58,7 +65,8 @@ final class InputSources {
         Source source =
             sourcesByName.computeIfAbsent(
                 substation.name().intern(),
-                name -> previous.containsKey(name) ? previous.get(name) : new Source(runningNs));
+                name ->
+                    previous.containsKey(name) ? previous.get(name) : new Source(name, runningNs));
         if (!source.streamIds.containsInt(substation.inputStreamId())) {
           source.streamIds.addInt(substation.inputStreamId());
         }
@@ -84,18 +92,32 @@ final class InputSources {
   void checkConnections(long nowNs) {
     runningNs += lastCheckNs > nowNs ? 0 : Math.min(nowNs - lastCheckNs, MAX_CHECK_INTERVAL_NS);
     lastCheckNs = nowNs;
-    List<Integer> unheardStreamIds = new ArrayList<>();
+    updateDisconnections(nowNs);
+  }
+
+  /**
+   * Counts {@code sources} as unheard, instead of the previous ones. Returns true if they differ.
+   */
+  boolean setLostSources(List<Source> sources, long nowNs) {
+    if (sources.isEmpty() ? lostSources.isEmpty() : sources.equals(lostSources)) {
+      return false;
+    }
+    lostSources = sources;
+    updateDisconnections(nowNs);
+    return true;
+  }
+
+  /**
+   * Returns the substations that this member still hears, but has no input of {@code tick} from.
+   */
+  List<Source> listSourcesWithoutInput(long tick) {
+    List<Source> sources = new ArrayList<>();
     for (Source source : sourcesByName.values()) {
-      if (runningNs - source.heardNs > DISCONNECTION_TIMEOUT_NS) {
-        unheardStreamIds.addAll(source.streamIds);
+      if (source.inputTick < tick && !hasTimedOut(source)) {
+        sources.add(source);
       }
     }
-    disconnections.setLocalStreamIds(unheardStreamIds);
-    Set<Integer> majorityStreamIds = disconnections.findMajorityStreamIds(nowNs);
-    disconnectedStreamIds.clear();
-    unheardStreamIds.stream()
-        .filter(majorityStreamIds::contains)
-        .forEach(disconnectedStreamIds::add);
+    return sources;
   }
 
   /** Returns the input streams of the substations that this member has not heard for a while. */
@@ -105,10 +127,34 @@ final class InputSources {
 
   void addReport(String gateway, List<Integer> unheardStreamIds, long nowNs) {
     disconnections.addReport(gateway, unheardStreamIds, nowNs);
+    if (!lostSources.isEmpty()) {
+      updateDisconnections(nowNs);
+    }
   }
 
   /** Returns true if neither this member nor a majority hears the stream's substation. */
   boolean isDisconnected(int streamId) {
     return disconnectedStreamIds.contains(streamId);
+  }
+
+  private boolean hasTimedOut(Source source) {
+    return runningNs - source.heardNs > DISCONNECTION_TIMEOUT_NS;
+  }
+
+  private void updateDisconnections(long nowNs) {
+    List<Integer> unheardStreamIds = new ArrayList<>();
+    for (Source source : sourcesByName.values()) {
+      if (hasTimedOut(source) || lostSources.contains(source)) {
+        unheardStreamIds.addAll(source.streamIds);
+      }
+    }
+    disconnections.setLocalStreamIds(unheardStreamIds);
+    Set<Integer> majorityStreamIds = disconnections.findMajorityStreamIds(nowNs);
+    disconnectedStreamIds.clear();
+    for (int streamId : unheardStreamIds) {
+      if (majorityStreamIds.contains(streamId)) {
+        disconnectedStreamIds.add(streamId);
+      }
+    }
   }
 }

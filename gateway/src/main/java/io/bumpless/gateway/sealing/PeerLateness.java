@@ -91,6 +91,27 @@ final class PeerLateness {
     return timings;
   }
 
+  /**
+   * Returns true if another member has sent no estimate of the last tick before {@code endTick}.
+   */
+  boolean hasMemberBefore(long endTick) {
+    for (String gateway : members.getCurrent().gateways()) {
+      if (!gateway.equals(members.getOwnName()) && getPeer(gateway).endTick < endTick) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  boolean hasSilentMember(long nowNs) {
+    for (String gateway : members.getCurrent().gateways()) {
+      if (!gateway.equals(members.getOwnName()) && isSilent(getPeer(gateway), nowNs)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private boolean isSilent(Peer peer, long nowNs) {
     return peer.endTick + 2 <= ownEndTick && nowNs > peer.oldestDueNs + SILENCE_TIMEOUT_NS;
   }

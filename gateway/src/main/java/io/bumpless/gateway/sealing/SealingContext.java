@@ -1,5 +1,6 @@
 package io.bumpless.gateway.sealing;
 
+import io.bumpless.gateway.delivery.SubstationProbe;
 import io.bumpless.runtime.Environment;
 import io.bumpless.stream.StreamHub;
 import java.util.List;
@@ -16,4 +17,5 @@ record SealingContext(
     ExpiryClock expiryClock,
     Map<Integer, List<String>> gatewaysByGroup,
     SealingCounters counters,
+    SubstationProbe probe,
     Runnable onStatusChange) {}

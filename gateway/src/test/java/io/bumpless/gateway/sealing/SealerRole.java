@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.bumpless.gateway.GatewaySettings;
 import io.bumpless.gateway.delivery.SealedTick;
+import io.bumpless.gateway.delivery.SubstationProbe;
 import io.bumpless.protocol.AssignmentMessage;
 import io.bumpless.protocol.GatewayAssignment;
 import io.bumpless.protocol.GatewayCommand;
@@ -47,7 +48,7 @@ final class SealerRole implements Role {
     this.environment = environment;
     this.history = history;
     hub = new StreamHub(environment, null);
-    sealer = new GroupSealer(environment, hub, settings);
+    sealer = new GroupSealer(environment, hub, settings, _ -> SubstationProbe.UNKNOWN);
     assignments =
         new AssignmentStore<>(
             environment, new GatewayAssembler(), assignment -> assignment, this::applyAssignment);

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One client's bindings at this gateway, and the results that wait in the {@link FlushQueue}. */
 final class Session {
+  static final long NO_PING = Long.MIN_VALUE;
+
   private static final int MAX_BATCH_BYTES = 512 * 1024;
 
   /** What is added to a long queue. With one more batch, that stays within its limit of 8 MiB. */
@@ -30,6 +32,12 @@ final class Session {
 
   long generation;
   int idleSeconds;
+
+  /** Whether the client has shown that it knows pings. */
+  boolean answersPings;
+
+  /** When the ping was sent that no request has followed, or {@link #NO_PING}. */
+  long pingNs = NO_PING;
 
   /** The second in which the sealer was last told that this session is alive. */
   long heartbeatSecond = -1;

@@ -1,7 +1,10 @@
 package io.bumpless.gateway.delivery.session;
 
+import io.bumpless.gateway.delivery.SubstationProbe;
+import io.bumpless.protocol.SubstationReply;
 import io.bumpless.protocol.SubstationRequest;
 import io.bumpless.protocol.SubstationRequest.Binding;
+import io.bumpless.runtime.Clock;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Transport;
 import java.util.ArrayList;
@@ -27,6 +30,7 @@ public final class SessionTable {
   final HeldResults heldResults;
 
   private final Transport transport;
+  private final Clock clock;
   private final DeferredResults deferredResults;
   private final PartialAttaches partialAttaches = new PartialAttaches();
   private final Map<String, Session> sessionsByClient = new LinkedHashMap<>();
@@ -39,6 +43,7 @@ public final class SessionTable {
     heldResults = new HeldResults(environment);
     flushQueue = new FlushQueue(environment);
     this.transport = transport;
+    clock = environment.clock();
   }
 
   /**
@@ -58,7 +63,26 @@ public final class SessionTable {
       return null;
     }
     session.idleSeconds = 0;
+    session.pingNs = Session.NO_PING;
     return session;
+  }
+
+  /** See {@link SubstationProbe#pingSubstation}. */
+  public long pingSubstation(String substation) {
+    List<Receiver> receivers = getReceivers(substation);
+    long newestPingNs = receivers.isEmpty() ? SubstationProbe.UNKNOWN : Session.NO_PING;
+    for (Receiver receiver : receivers) {
+      Session session = receiver.session();
+      if (!session.answersPings) {
+        return SubstationProbe.UNKNOWN;
+      }
+      if (session.pingNs == Session.NO_PING) {
+        session.pingNs = clock.getMonotonicNs();
+        transport.send(session.client, new SubstationReply.Ping(session.sessionId));
+      }
+      newestPingNs = Math.max(newestPingNs, session.pingNs);
+    }
+    return newestPingNs;
   }
 
   /** Returns a number that changes with the bindings. */

@@ -118,6 +118,13 @@ public final class SubstationServer {
         sendStatus(client, sessionId, session);
         return 1;
       }
+      case SubstationRequest.Pong(long sessionId) -> {
+        Session session = sessions.touchSession(client, sessionId);
+        if (session != null) {
+          session.answersPings = true;
+        }
+        return 1;
+      }
       case SubstationRequest.Locate(List<String> substations) -> {
         checkSubstations(client, substations);
         transport.send(client, directory.locateSubstations(substations));
