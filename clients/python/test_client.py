@@ -184,13 +184,18 @@ class CommandDeliveryTest(unittest.IsolatedAsyncioTestCase):
             self.assertEqual(self.listener.enter_fail_safe.call_count, expected_count)
         self.listener.leave_fail_safe.assert_called_once()
 
+    async def test_answers_a_ping_with_a_pong(self) -> None:
+        connection = mock.Mock()
+        self.client._handle_reply(connection, wire.Reader(wire.encode_value((wire.REPLY, wire.PING, 0))))
+        connection.send_request.assert_called_once_with(wire.PONG, self.client._session_id)
+
     async def test_attaches_once_for_a_burst_of_session_statuses(self) -> None:
         connection = mock.Mock()
         status = wire.encode_value((wire.REPLY, wire.SESSION_STATUS, self.client._session_id, 0, 1, RATE_HZ))
         with mock.patch.object(self.client, "_get_connections", return_value=[connection]):
             for _ in range(100):
                 self.client._handle_reply(connection, wire.Reader(status))
-        self.assertEqual([call.args[0] for call in connection.send_request.call_args_list], [wire.ATTACH])
+        self.assertEqual([call.args[0] for call in connection.send_request.call_args_list], [wire.ATTACH, wire.PONG])
 
     async def test_reports_each_withheld_command(self) -> None:
         for tick in (CURRENT_TICK - 3, CURRENT_TICK + 3, CURRENT_TICK, CURRENT_TICK - 1):

@@ -243,6 +243,8 @@ class SubstationClient:
                     self._handle_entry(entry)
             case wire.REPLY, wire.SESSION_STATUS if reader.read_integer() == self._session_id:
                 self._handle_session_status(connection, reader)
+            case wire.REPLY, wire.PING:
+                connection.send_request(wire.PONG, self._session_id)
             case wire.REPLY, wire.LOCATIONS:
                 self._handle_locations(reader)
             case wire.REPLY, wire.REJECTED:
@@ -301,6 +303,7 @@ class SubstationClient:
     def _send_attach(self, connection: Connection) -> None:
         binding = (self._group_id, self._group_id, self._substation)
         connection.send_request(wire.ATTACH, self._session_id, self._generation, [binding])
+        connection.send_request(wire.PONG, self._session_id)
 
     def _handle_entry(self, entry: wire.ResultEntry) -> None:
         elapsed_us = self.get_elapsed_us(entry.tick)
