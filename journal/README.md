@@ -8,6 +8,7 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Sealing ticks](sealing.md)
 - [Sealing without a leader](leaderless-sealing.md)
 - [Several changes in one activation](batched-activation.md)
+- [A lost site's substations](lost-site.md)
 - [Deciding delayed inputs apart from sensor inputs](delayed-inputs-apart.md)
 - [Hedged frames and leaderless sealing under real stalls](stalls-with-real-processes.md)
 - [Changing the members of a group](group-membership.md)

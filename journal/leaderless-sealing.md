@@ -52,10 +52,9 @@ On 37 separate machines, the other sites missed 62% of their cycles for the 3.3 
 | The fast quorum votes for an incomplete record | Rejected. One fast clock and one ordinary stall would refuse a whole tick |
 | Stop waiting for any regular sender after a few ticks | Rejected. An application that pauses could lose its next input, with no fault anywhere |
 | Do that only if a member has fallen silent within two ticks of it | Built, and removed. Ticks no longer waited 0.3 s after the loss. But in simulator seed 2703341 a connected substation skipped two inputs just as one gateway crashed, and its next input was refused, which one fault must never cause |
-| Ask the silent substation's client, and stop waiting if it does not answer within a round trip | Not built. It is the only exact evidence, and needs a new message in the substation protocol and both clients |
+| Ask the silent substation's client, and stop waiting if it does not answer within a round trip | [Built later](lost-site.md). It is the only exact evidence, and needs a new message in the substation protocol and both clients |
 
 "Stop waiting for a lost site within a few ticks" has the third row, and "Wait for a paused substation whatever happens to a member" removes it. Requiring more ticks or several substations would only have made the refusal rarer.
-So a lost site still costs the input wait and two rounds for 3 s, which admission allows for.
 
 ## What the models found
 
