@@ -146,7 +146,13 @@ final class Connection implements TlsSocket.Owner {
     if (hasQueueSpace()) {
       ByteSink sink = pool.getEmptySink();
       endpoint.codec.encode(message, sink);
-      addMessage(sink.toByteBuffer());
+      ByteBuffer body = sink.toByteBuffer();
+      if (body.remaining() > TlsSocket.RECORD_BYTES) {
+        writeMessage(body);
+      } else {
+        addFrame(body);
+        recordMessage();
+      }
     }
   }
 
@@ -158,25 +164,9 @@ final class Connection implements TlsSocket.Owner {
     return isGreeted();
   }
 
-  /** Writes a small batch at once if nothing is queued, which saves copying it to the queue. */
   void sendEntries(byte[] batch, int sizeBytes) {
-    ByteBuffer[] parts = pool.entriesCodec.encodeParts(batch, sizeBytes);
-    if (socket != null
-        && socket.isIdle()
-        && frames.getSizeBytes() == 0
-        && sizeBytes <= EntriesCodec.MAX_RECORD_BATCH_BYTES) {
-      // The turn's votes and commands must not wait for the batches to a hundred workers.
-      pool.flushConnections();
-      silence.recordQueuedFrame();
-      silence.recordNodeMessage();
-      ByteBuffer plaintext = pool.buffers.unencrypted().clear();
-      plaintext.putInt(FrameQueue.countBytes(parts));
-      for (ByteBuffer part : parts) {
-        plaintext.put(part);
-      }
-      socket.sendRecord(plaintext.flip());
-    } else if (hasQueueSpace()) {
-      addMessage(parts);
+    if (hasQueueSpace()) {
+      writeMessage(pool.entriesCodec.encodeParts(batch, sizeBytes));
     }
   }
 
@@ -441,20 +431,36 @@ final class Connection implements TlsSocket.Owner {
         && frames.getSizeBytes() < (isNode ? MAX_NODE_QUEUE_BYTES : MAX_CLIENT_QUEUE_BYTES);
   }
 
-  private void addMessage(ByteBuffer... parts) {
-    addFrame(parts);
+  /**
+   * Writes a message at once, so that only what the socket does not take is copied to the queue.
+   * The turn's earlier messages to all peers leave first: votes and commands must not wait for the
+   * batches to a hundred workers.
+   */
+  private void writeMessage(ByteBuffer... parts) {
+    frames.borrowFrame(parts);
+    recordFrame();
+    recordMessage();
+    pool.flushConnections();
+    frames.copyBorrowedFrame();
+  }
+
+  private void addFrame(ByteBuffer... parts) {
+    frames.addFrame(parts);
+    recordFrame();
+  }
+
+  private void recordMessage() {
     progress.recordQueuedMessage();
     if (handshake.isBetweenNodes()) {
       silence.recordNodeMessage();
     }
   }
 
-  private void addFrame(ByteBuffer... parts) {
+  private void recordFrame() {
     if (!isUnflushed) {
       isUnflushed = true;
       pool.addUnflushed(this);
     }
     silence.recordQueuedFrame();
-    frames.addFrame(parts);
   }
 }

@@ -13,9 +13,6 @@ import java.nio.ByteBuffer;
  * array. It is confined to one event loop.
  */
 final class EntriesCodec {
-  /** Leaves room in a record for the frame's length, the tag and two varints. */
-  static final int MAX_RECORD_BATCH_BYTES = TlsSocket.RECORD_BYTES - 16;
-
   /** A larger message gets its own array, so that the reused one stays small. */
   private static final int MAX_READ_BYTES = 2 << 20;
 

@@ -60,6 +60,10 @@ final class TlsSocket extends SocketHandle {
   static final int RECORD_BYTES = 16 * 1024;
 
   private static final int SOCKET_BUFFER_BYTES = 8 * RECORD_BYTES;
+
+  /** Keeps a long queue from holding the event loop for over half a millisecond. */
+  private static final int MAX_SENDS_PER_EVENT = 4;
+
   private static final byte[] NO_BYTES = {};
 
   /** For idle connections. {@link SilenceMonitor} notices sooner that one in use is dead. */
@@ -128,25 +132,6 @@ final class TlsSocket extends SocketHandle {
   void flush() {
     try {
       sendPlaintext();
-      updateInterest();
-    } catch (IOException e) {
-      handleFailure(e);
-    }
-  }
-
-  /** Returns true if {@link #sendRecord} may be called. */
-  boolean isIdle() {
-    return isEstablished && unsentBytes.length == 0 && socket.isOpen();
-  }
-
-  /** Starts to send {@code plaintext}, which has at most {@link #RECORD_BYTES}. */
-  void sendRecord(ByteBuffer plaintext) {
-    try {
-      buffers.encrypted.bytes.clear();
-      while (plaintext.hasRemaining()) {
-        encryptRecord(plaintext);
-      }
-      sendEncrypted();
       updateInterest();
     } catch (IOException e) {
       handleFailure(e);
@@ -284,20 +269,23 @@ final class TlsSocket extends SocketHandle {
     }
   }
 
-  /** Makes at most one system call, so that a long queue does not hold the event loop. */
   private void sendPlaintext() throws IOException {
     hasQueuedPlaintext = isEstablished;
-    if (!isEstablished || unsentBytes.length > 0 || !socket.isOpen()) {
-      return;
-    }
-    ByteBuffer records = buffers.encrypted.bytes.clear();
-    while (hasQueuedPlaintext && records.remaining() >= 2 * RECORD_BYTES) {
-      hasQueuedPlaintext = owner.takePlaintext(buffers.unencrypted.clear());
-      for (ByteBuffer plaintext = buffers.unencrypted.flip(); plaintext.hasRemaining(); ) {
-        encryptRecord(plaintext);
+    for (int count = 0;
+        count < MAX_SENDS_PER_EVENT
+            && hasQueuedPlaintext
+            && unsentBytes.length == 0
+            && socket.isOpen();
+        count++) {
+      ByteBuffer records = buffers.encrypted.bytes.clear();
+      while (hasQueuedPlaintext && records.remaining() >= 2 * RECORD_BYTES) {
+        hasQueuedPlaintext = owner.takePlaintext(buffers.unencrypted.clear());
+        for (ByteBuffer plaintext = buffers.unencrypted.flip(); plaintext.hasRemaining(); ) {
+          encryptRecord(plaintext);
+        }
       }
+      sendEncrypted();
     }
-    sendEncrypted();
   }
 
   private void encryptRecord(ByteBuffer plaintext) throws SSLException {
