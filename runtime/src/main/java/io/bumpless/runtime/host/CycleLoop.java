@@ -100,7 +100,7 @@ final class CycleLoop extends LockFreeEventLoop {
       turnFinishers.remove();
     }
     isFinishingTurns = false;
-    watchdog.endTurn();
+    watchdog.endTurn(!turnFinishers.isEmpty());
     return super.runIo();
   }
 

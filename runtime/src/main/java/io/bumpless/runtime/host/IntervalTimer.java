@@ -20,12 +20,12 @@ final class IntervalTimer implements AutoCloseable {
 
   private final long descriptor;
   private final MemorySegment armedSetting;
-  private final MemorySegment disarmedSetting = createSetting(0);
+  private final MemorySegment disarmedSetting = createSetting(0, 0);
   private final MemorySegment expirationCount = Arena.ofAuto().allocate(ValueLayout.JAVA_LONG);
 
-  /** Creates a disarmed timer. {@code intervalNs} is less than a second. */
-  IntervalTimer(long intervalNs) {
-    armedSetting = createSetting(intervalNs);
+  /** Creates a disarmed timer. It first expires {@code delayNs} after {@link #arm}. Both times are less than a second. */
+  IntervalTimer(long delayNs, long intervalNs) {
+    armedSetting = createSetting(delayNs, intervalNs);
     descriptor = invokeSyscall(SYS_TIMERFD_CREATE, CLOCK_MONOTONIC, TFD_CLOEXEC, 0);
     if (descriptor < 0) {
       throw new IllegalStateException("timerfd_create failed; check the limit of open files");
@@ -57,7 +57,7 @@ final class IntervalTimer implements AutoCloseable {
   }
 
   /** Returns a struct itimerspec. */
-  private static MemorySegment createSetting(long intervalNs) {
-    return Arena.ofAuto().allocateFrom(ValueLayout.JAVA_LONG, 0, intervalNs, 0, intervalNs);
+  private static MemorySegment createSetting(long delayNs, long intervalNs) {
+    return Arena.ofAuto().allocateFrom(ValueLayout.JAVA_LONG, 0, intervalNs, 0, delayNs);
   }
 }

@@ -6,13 +6,14 @@ import java.util.concurrent.atomic.AtomicLong;
 /**
  * Detects a task of an event loop that exceeds its limit of thread CPU time. The loop only
  * publishes which task it runs. Another thread samples the loop's CPU time, and wakes only during a
- * turn that outlasts the sampling interval.
+ * turn that outlasts the sampling interval. Consecutive turns share one setting of its timer.
  */
 final class OverrunWatchdog {
   private static final long SAMPLING_INTERVAL_NS = 2_000_000;
   private static final long NO_TASK = 0;
 
-  private final IntervalTimer timer = new IntervalTimer(SAMPLING_INTERVAL_NS);
+  private final IntervalTimer timer = 
+      new IntervalTimer(2 * SAMPLING_INTERVAL_NS, SAMPLING_INTERVAL_NS);
 
   /** Whichever thread resets this decides whether the task has finished or is detached. */
   private final AtomicLong runningTaskId = new AtomicLong(NO_TASK);
@@ -22,14 +23,14 @@ final class OverrunWatchdog {
   private long cpuLimitNs;
   private long loopThreadId;
   private boolean isTimerArmed;
+  private long armedNs;
 
   private boolean isStopped;
 
   /** Returns the id of the task that the calling thread is about to run. */
   long beginTask(long newCpuLimitNs) {
     if (!isTimerArmed) {
-      isTimerArmed = true;
-      timer.arm();
+      armTimer();
     }
     cpuLimitNs = newCpuLimitNs;
     loopThreadId = Thread.currentThread().threadId();
@@ -48,10 +49,13 @@ final class OverrunWatchdog {
     }
   }
 
-  void endTurn() {
-    if (isTimerArmed) {
+  /** {@code isFollowedByTurn} is false if the loop may sleep now. */
+  void endTurn(boolean isFollowedByTurn) {
+    if (isTimerArmed && !isFollowedByTurn) {
       isTimerArmed = false;
       timer.disarm();
+    } else if (isTimerArmed && System.nanoTime() - armedNs > SAMPLING_INTERVAL_NS) {
+      armTimer();
     }
   }
 
@@ -84,6 +88,12 @@ final class OverrunWatchdog {
 
   synchronized void stop() {
     isStopped = true;
+    timer.arm();
+  }
+
+  private void armTimer() {
+    isTimerArmed = true;
+    armedNs = System.nanoTime();
     timer.arm();
   }
 }
