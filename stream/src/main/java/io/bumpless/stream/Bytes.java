@@ -1,30 +1,31 @@
 package io.bumpless.stream;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
 /** Little-endian integers in byte arrays. */
 final class Bytes {
+  private static final VarHandle INTS =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
   private Bytes() {}
 
   static int getInt(byte[] bytes, int offset) {
-    return (bytes[offset] & 0xff)
-        | (bytes[offset + 1] & 0xff) << 8
-        | (bytes[offset + 2] & 0xff) << 16
-        | bytes[offset + 3] << 24;
+    return (int) INTS.get(bytes, offset);
   }
 
   static long getLong(byte[] bytes, int offset) {
-    return (getInt(bytes, offset) & 0xffffffffL)
-        | (long) getInt(bytes, offset + Integer.BYTES) << 32;
+    return (long) LONGS.get(bytes, offset);
   }
 
   static void putInt(byte[] bytes, int offset, int value) {
-    bytes[offset] = (byte) value;
-    bytes[offset + 1] = (byte) (value >> 8);
-    bytes[offset + 2] = (byte) (value >> 16);
-    bytes[offset + 3] = (byte) (value >> 24);
+    INTS.set(bytes, offset, value);
   }
 
   static void putLong(byte[] bytes, int offset, long value) {
-    putInt(bytes, offset, (int) value);
-    putInt(bytes, offset + Integer.BYTES, (int) (value >> 32));
+    LONGS.set(bytes, offset, value);
   }
 }

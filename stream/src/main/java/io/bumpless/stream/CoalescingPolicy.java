@@ -10,8 +10,8 @@ final class CoalescingPolicy {
   /** The interval between two batches is the deadline divided by this. */
   private static final int INTERVALS_PER_DEADLINE = 50;
 
-  /** A larger batch needs several packets anyway. */
-  private static final int MAX_DELAYED_BYTES = 8 << 10;
+  /** For a larger batch, the system calls and the peer's wake-up cost less than the bytes. */
+  private static final int MAX_DELAYED_BYTES = 48 << 10;
 
   private CoalescingPolicy() {}
 
