@@ -21,6 +21,9 @@ final class CopyComparator {
   private StreamRoute route;
   private Publisher[] publishers = {};
 
+  /** No publisher has a differing copy of this tick or a later one. */
+  private long differingEndTick;
+
   CopyComparator(StreamRoute route, FrameLog accepted, FrameViews views, Listener listener) {
     this.route = route;
     this.accepted = accepted;
@@ -47,10 +50,11 @@ final class CopyComparator {
       publisher.recordEqualCopy(copy.tick, Math.min(copy.endTick, acceptedView.endTick));
     } else {
       publisher.recordDifferingCopy(copy, accepted.getFirstTick());
+      differingEndTick = Math.max(differingEndTick, copy.endTick);
     }
-    for (Publisher other : publishers) {
-      if (other.differingCopies.readFrame(copy.tick, differingView)) {
-        resolveDifference(other);
+    for (int index = 0; copy.tick < differingEndTick && index < publishers.length; index++) {
+      if (publishers[index].differingCopies.readFrame(copy.tick, differingView)) {
+        resolveDifference(publishers[index]);
       }
     }
     return isEqual;

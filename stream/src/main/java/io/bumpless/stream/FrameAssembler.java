@@ -22,6 +22,9 @@ final class FrameAssembler {
 
   private final int[] sourceSlots;
 
+  /** By slot: whether no other publication can have the ticks that its source has yet to gain. */
+  private final boolean[] hasSoleSource;
+
   /** The values of the first {@code arrivedCount} slots were found at {@code awaitedTick}. */
   private long awaitedTick = -1;
 
@@ -35,6 +38,7 @@ final class FrameAssembler {
     this.builder = builder;
     sources = new Publication[streams.length];
     sourceSlots = new int[streams.length];
+    hasSoleSource = new boolean[streams.length];
   }
 
   void forgetSources() {
@@ -51,12 +55,9 @@ final class FrameAssembler {
     for (Publication checked = null; arrivedCount < streams.length; arrivedCount++) {
       Publication source = sources[arrivedCount];
       if (source == null || (source != checked && !source.containsTick(tick))) {
-        Location location = streams[arrivedCount].findLocation(tick);
-        if (location == null) {
+        if (isAwaitedValuePending() || !locateAwaitedValue()) {
           return false;
         }
-        sources[arrivedCount] = location.publication();
-        sourceSlots[arrivedCount] = location.slot();
       }
       checked = sources[arrivedCount];
     }
@@ -67,7 +68,28 @@ final class FrameAssembler {
    * After {@link #hasArrived} has returned false, returns true if the missing value has expired.
    */
   boolean isAwaitedValueExpired() {
-    return streams[arrivedCount].isExpired(awaitedTick);
+    return !isAwaitedValuePending() && streams[arrivedCount].isExpired(awaitedTick);
+  }
+
+  /** Searches all publications of the awaited stream. Returns false if none has the value. */
+  private boolean locateAwaitedValue() {
+    PublishedStream stream = streams[arrivedCount];
+    Location location = stream.findLocation(awaitedTick);
+    if (location != null) {
+      sources[arrivedCount] = location.publication();
+      sourceSlots[arrivedCount] = location.slot();
+    }
+    hasSoleSource[arrivedCount] = stream.isSoleSource(sources[arrivedCount], awaitedTick);
+    return location != null;
+  }
+
+  /**
+   * Returns true if the missing value can only be a later frame of its last source. A live
+   * subscriber asks after every frame, and then visits none of the stream's objects.
+   */
+  private boolean isAwaitedValuePending() {
+    Publication source = sources[arrivedCount];
+    return source != null && hasSoleSource[arrivedCount] && source.isTickPending(awaitedTick);
   }
 
   /** Returns true if any value of {@code tick} has expired. */

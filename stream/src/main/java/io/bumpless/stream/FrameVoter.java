@@ -65,6 +65,13 @@ final class FrameVoter {
         : endTick;
   }
 
+  /** Frees the copies of {@code publisher} that wait for a quorum. */
+  void discardCopies(Publisher publisher) {
+    if (mayHaveCopies) {
+      publisher.copies.restartAt(0);
+    }
+  }
+
   /** Takes a frame that, if ticks are ordered, starts at or before {@link #getMissingTick}. */
   void addCopy(Publisher publisher, Frame frame, boolean isTrustedAlone) {
     if (frame.tick < accepted.getEndTick() && !comparator.compareCopy(publisher, frame)) {

@@ -66,6 +66,11 @@ public final class Publication {
     return state != State.CLOSED && tick < source.getEndTick() && tick >= source.getFirstTick();
   }
 
+  /** Returns true if the source has yet to reach {@code tick}. */
+  boolean isTickPending(long tick) {
+    return state == State.OPEN && tick >= source.getEndTick() && tick >= source.getFirstTick();
+  }
+
   /** Returns the frame at {@code tick}, valid until the next call, or null. */
   @Nullable Frame findFrame(long tick) {
     return state != State.CLOSED && source.readFrame(tick, view) ? view : null;

@@ -69,6 +69,13 @@ final class PublishedStream {
     return null;
   }
 
+  /** Returns true if {@code publication} is unfinished, and no other can have a tick from {@code tick} on. */
+  boolean isSoleSource(@Nullable Publication publication, long tick) {
+    return locations.size() == finishedCount + 1
+        && locations.getLast().publication == publication
+        && tick >= getFinishedEndTick();
+  }
+
   /** Returns true if this node has passed {@code tick} and does not retain it. */
   boolean isExpired(long tick) {
     boolean hasPassed = false;

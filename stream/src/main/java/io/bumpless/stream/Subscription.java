@@ -204,7 +204,7 @@ public final class Subscription {
     boolean isTrustedAlone =
         publisher.isInOwnPipeline && (sender.isLocal || senderPipeline == pipeline);
     if (isTrustedAlone) {
-      publisher.copies.restartAt(0);
+      voter.discardCopies(publisher);
     }
     if (voter.isOrdered() && frame.tick > voter.getMissingTick(publisher)) {
       requests.requestMissingFrames(publisher);
