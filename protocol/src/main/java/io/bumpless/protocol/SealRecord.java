@@ -101,8 +101,13 @@ public record SealRecord(
     if (index < 0) {
       target.setMarker(ValueKind.ABSENT);
     } else {
-      int offset = index == 0 ? 0 : endOffsets[index - 1];
-      target.wrap(ValueKind.PRESENT, payloads, offset, endOffsets[index] - offset);
+      readInputAt(index, target);
     }
+  }
+
+  /** Makes {@code target} a view of the input of {@code streamIds[index]}. */
+  public void readInputAt(int index, Value target) {
+    int offset = index == 0 ? 0 : endOffsets[index - 1];
+    target.wrap(ValueKind.PRESENT, payloads, offset, endOffsets[index] - offset);
   }
 }

@@ -1,4 +1,5 @@
 package io.bumpless.gateway.sealing;
+import java.util.BitSet;
 
 import io.bumpless.model.Value;
 import io.bumpless.protocol.ActivationAttempt;
@@ -55,16 +56,7 @@ final class SealRecords {
     if (first.isEmpty() && second.isEmpty() && first.part() == second.part()) {
       return first.extraTickCount() <= second.extraTickCount() ? first : second;
     }
-    TickInputs inputs = new TickInputs();
-    Value value = new Value();
-    for (SealRecord sealed : new SealRecord[] {first, second}) {
-      for (int streamId : sealed.streamIds()) {
-        sealed.readInput(streamId, value);
-        inputs.addInput(streamId, value);
-      }
-    }
-    return inputs
-        .createRecord(first.tick())
+    return mergeInputs(first, second)
         .withEntries(
             mergeEntries(first.outcome(), second.outcome(), LATER_OUTCOME),
             mergeEntries(first.attempt(), second.attempt(), LATER_ATTEMPT),
@@ -80,6 +72,37 @@ final class SealRecords {
   static SealRecord removeInputs(SealRecord sealed) {
     return SealRecord.createEmpty(sealed.tick(), sealed.getEndTick())
         .withEntries(sealed.outcome(), sealed.attempt(), sealed.change());
+  }
+
+  /** Adds the inputs of {@code second} that {@code first} lacks, as far as they fit a record. */
+  private static SealRecord mergeInputs(SealRecord first, SealRecord second) {
+    int[] secondIds = second.streamIds();
+    BitSet addedIndexes = new BitSet();
+    int sizeBytes = first.payloads().length;
+    Value value = new Value();
+    for (int index = 0; index < secondIds.length; index++) {
+      second.readInputAt(index, value);
+      if (!first.hasInput(secondIds[index]) && sizeBytes + value.length() <= TickInputs.MAX_BYTES) {
+        addedIndexes.set(index);
+        sizeBytes += value.length();
+      }
+    }
+    int[] firstIds = first.streamIds();
+    var builder = new SealRecordBuilder(firstIds.length + addedIndexes.cardinality(), sizeBytes);
+    int firstIndex = 0;
+    int secondIndex = addedIndexes.nextSetBit(0);
+    while (firstIndex < firstIds.length || secondIndex >= 0) {
+      if (secondIndex < 0
+          || (firstIndex < firstIds.length && firstIds[firstIndex] < secondIds[secondIndex])) {
+        first.readInputAt(firstIndex, value);
+        builder.addInput(firstIds[firstIndex++], value.array(), value.offset(), value.length());
+      } else {
+        second.readInputAt(secondIndex, value);
+        builder.addInput(secondIds[secondIndex], value.array(), value.offset(), value.length());
+        secondIndex = addedIndexes.nextSetBit(secondIndex + 1);
+      }
+    }
+    return builder.buildRecord(first.tick());
   }
 
   private static GroupConfiguration.Change mergeChanges(

@@ -10,7 +10,7 @@ import java.util.function.IntPredicate;
 /** The inputs that a gateway has received for one undecided tick. The first copy of each counts. */
 final class TickInputs {
   /** The payloads of one tick of one group. Inputs beyond this are refused. */
-  private static final int MAX_BYTES = 4 << 20;
+  static final int MAX_BYTES = 4 << 20;
 
   /** The extent of a stream that is known to have no input. */
   private static final long ABSENT = -1;
@@ -80,21 +80,14 @@ final class TickInputs {
   }
 
   SealRecord createRecord(long tick) {
-    int[] presentStreamIds = new int[presentCount];
-    int[] endOffsets = new int[presentCount];
-    byte[] sorted = new byte[sizeBytes];
-    int offset = 0;
-    for (int index = 0, presentIndex = 0; index < count; index++) {
-      if (extents[index] != ABSENT) {
-        int length = (int) extents[index];
-        System.arraycopy(payloads, (int) (extents[index] >>> 32), sorted, offset, length);
-        offset += length;
-        presentStreamIds[presentIndex] = streamIds[index];
-        endOffsets[presentIndex++] = offset;
+    SealRecordBuilder builder = new SealRecordBuilder(presentCount, sizeBytes);
+    for (int index = 0; index < count; index++) {
+      long extent = extents[index];
+      if (extent != ABSENT) {
+        builder.addInput(streamIds[index], payloads, (int) (extent >>> 32), (int) extent);
       }
     }
-    return new SealRecord(
-        tick, presentStreamIds, endOffsets, sorted, null, null, 0, null, SealRecord.Part.WHOLE);
+    return builder.buildRecord(tick);
   }
 
   void clear() {
