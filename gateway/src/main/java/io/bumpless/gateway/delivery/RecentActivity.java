@@ -114,9 +114,12 @@ final class RecentActivity {
   private List<SubstationStatus> listSubstations() {
     List<SubstationStatus> statuses = new ArrayList<>();
     for (int index = 0; revision != null && index < silentTickCounts.length; index++) {
-      String name = revision.substations().get(index).name();
       long silentTickCount =
           silentTickCounts[index] < revision.timing().rateHz() ? 0 : silentTickCounts[index];
+      if (silentTickCount == 0 && missesBySubstation.isEmpty() && alarms.isEmpty()) {
+        continue;
+      }
+      String name = revision.substations().get(index).name();
       Misses own = missesBySubstation.get(name);
       String alarm = alarms.describeAlarms(name);
       if (silentTickCount > 0 || own != null || !alarm.isEmpty()) {

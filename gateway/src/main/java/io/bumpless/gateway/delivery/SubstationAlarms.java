@@ -35,6 +35,10 @@ final class SubstationAlarms {
     alarms.values().removeIf(Map::isEmpty);
   }
 
+  boolean isEmpty() {
+    return alarms.isEmpty();
+  }
+
   /** Returns the descriptions of all clients, or an empty string. */
   String describeAlarms(String substation) {
     SortedMap<String, Alarm> alarmsByClient = alarms.get(substation);

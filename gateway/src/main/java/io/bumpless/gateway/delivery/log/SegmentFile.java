@@ -1,4 +1,5 @@
 package io.bumpless.gateway.delivery.log;
+import io.bumpless.protocol.codec.ByteSink;
 
 import io.bumpless.protocol.Codec;
 import io.bumpless.protocol.FormatVersions;
@@ -34,6 +35,10 @@ final class SegmentFile implements Closeable {
   private final StorageFile file;
   private long sizeBytes;
 
+  // Reused for each written frame.
+  private final ByteSink sink = new ByteSink();
+  private ByteBuffer frameBuffer = ByteBuffer.allocate(0);
+
   /** The codec of the version in the header. */
   private Codec<Content> codec = Codec.of(Content.class, FORMAT_VERSION);
 
@@ -48,7 +53,7 @@ final class SegmentFile implements Closeable {
   }
 
   void appendHeader() throws IOException {
-    appendFrame(ByteBuffer.allocate(Integer.BYTES).putInt(FORMAT_VERSION).array());
+    appendFrame(ByteBuffer.allocate(Integer.BYTES).putInt(0, FORMAT_VERSION));
   }
 
   /**
@@ -67,7 +72,7 @@ final class SegmentFile implements Closeable {
 
   BlockLocation appendBlock(ResultBlock block) throws IOException {
     BlockLocation location = locateBlock(block, sizeBytes);
-    appendFrame(codec.encode(new Block(block)));
+    appendContent(new Block(block));
     return location;
   }
 
@@ -75,7 +80,7 @@ final class SegmentFile implements Closeable {
   void appendIndex(List<BlockLocation> locations) throws IOException {
     file.sync();
     long position = sizeBytes;
-    appendFrame(codec.encode(new Index(locations)));
+    appendContent(new Index(locations));
     appendBytes(ByteBuffer.allocate(Long.BYTES).putLong(0, position));
     file.sync();
   }
@@ -134,10 +139,19 @@ final class SegmentFile implements Closeable {
     return ChecksummedFrame.read(file, position, sizeBytes);
   }
 
-  private void appendFrame(byte[] payload) throws IOException {
-    ByteBuffer frame = ByteBuffer.allocate(ChecksummedFrame.HEADER_BYTES + payload.length);
-    ChecksummedFrame.put(ByteBuffer.wrap(payload), frame);
-    appendBytes(frame.flip());
+  private void appendContent(Content content) throws IOException {
+    sink.clear();
+    codec.encode(content, sink);
+    appendFrame(sink.toByteBuffer());
+  }
+
+  private void appendFrame(ByteBuffer payload) throws IOException {
+    int frameBytes = ChecksummedFrame.HEADER_BYTES + payload.remaining();
+    if (frameBuffer.capacity() < frameBytes) {
+      frameBuffer = ByteBuffer.allocate(frameBytes + frameBytes / 2);
+    }
+    ChecksummedFrame.put(payload, frameBuffer.clear());
+    appendBytes(frameBuffer.flip());
   }
 
   private void appendBytes(ByteBuffer bytes) throws IOException {
