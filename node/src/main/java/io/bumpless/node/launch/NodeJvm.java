@@ -52,16 +52,6 @@ public final class NodeJvm {
           "-XX:SweeperThreshold=50",
           "-XX:MetaspaceSize=192m");
 
-  /**
-   * With the default limits on inlining, the optimizing compiler needs about twice the CPU time,
-   * and a deoptimization discards more code. The event loops would be about 5% faster. See
-   * journal/trained-compiler.md.
-   */
-  private static final List<String> OPTIMIZING_OPTIONS =
-      List.of("-XX:InlineSmallCode=700", "-XX:FreqInlineSize=120", "-XX:MaxInlineLevel=9");
-
-  private static final List<String> BASELINE_OPTIONS = List.of("-XX:TieredStopAtLevel=1");
-
   private NodeJvm() {}
 
   /**
@@ -95,7 +85,7 @@ public final class NodeJvm {
   private static List<String> getOptions(NodeRole role, long sameRoleCount) {
     List<String> options = new ArrayList<>(COMMON_OPTIONS);
     // Every process would compile the same code again, in time that the others' cycles need.
-    options.addAll(isSharingCores(sameRoleCount) ? BASELINE_OPTIONS : OPTIMIZING_OPTIONS);
+    options.addAll(isSharingCores(sameRoleCount) ? CompilerOptions.BASELINE_ONLY : CompilerOptions.listTieredOptions());
     options.add("-Xms" + getHeapMib(role, sameRoleCount) + "m");
     if (role == NodeRole.MANAGER) {
       // The young generation grows until the plan of a large network fits it. With one thread,
