@@ -69,7 +69,10 @@ final class PublishedStream {
     return null;
   }
 
-  /** Returns true if {@code publication} is unfinished, and no other can have a tick from {@code tick} on. */
+  /**
+   * Returns true if {@code publication} is unfinished, and no other can have a tick from {@code
+   * tick} on.
+   */
   boolean isSoleSource(@Nullable Publication publication, long tick) {
     return locations.size() == finishedCount + 1
         && locations.getLast().publication == publication

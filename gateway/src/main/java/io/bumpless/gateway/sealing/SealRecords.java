@@ -1,5 +1,4 @@
 package io.bumpless.gateway.sealing;
-import java.util.BitSet;
 
 import io.bumpless.model.Value;
 import io.bumpless.protocol.ActivationAttempt;
@@ -9,6 +8,7 @@ import io.bumpless.protocol.Membership;
 import io.bumpless.protocol.SealRecord;
 import io.bumpless.protocol.SealRecord.Part;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;

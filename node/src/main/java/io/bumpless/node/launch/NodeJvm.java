@@ -85,7 +85,10 @@ public final class NodeJvm {
   private static List<String> getOptions(NodeRole role, long sameRoleCount) {
     List<String> options = new ArrayList<>(COMMON_OPTIONS);
     // Every process would compile the same code again, in time that the others' cycles need.
-    options.addAll(isSharingCores(sameRoleCount) ? CompilerOptions.BASELINE_ONLY : CompilerOptions.listTieredOptions());
+    options.addAll(
+        isSharingCores(sameRoleCount)
+            ? CompilerOptions.BASELINE_ONLY
+            : CompilerOptions.listTieredOptions());
     options.add("-Xms" + getHeapMib(role, sameRoleCount) + "m");
     if (role == NodeRole.MANAGER) {
       // The young generation grows until the plan of a large network fits it. With one thread,

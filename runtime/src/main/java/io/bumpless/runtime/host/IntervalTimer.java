@@ -23,7 +23,10 @@ final class IntervalTimer implements AutoCloseable {
   private final MemorySegment disarmedSetting = createSetting(0, 0);
   private final MemorySegment expirationCount = Arena.ofAuto().allocate(ValueLayout.JAVA_LONG);
 
-  /** Creates a disarmed timer. It first expires {@code delayNs} after {@link #arm}. Both times are less than a second. */
+  /**
+   * Creates a disarmed timer. It first expires {@code delayNs} after {@link #arm}. Both times are
+   * less than a second.
+   */
   IntervalTimer(long delayNs, long intervalNs) {
     armedSetting = createSetting(delayNs, intervalNs);
     descriptor = invokeSyscall(SYS_TIMERFD_CREATE, CLOCK_MONOTONIC, TFD_CLOEXEC, 0);

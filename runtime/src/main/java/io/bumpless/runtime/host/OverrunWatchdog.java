@@ -12,7 +12,7 @@ final class OverrunWatchdog {
   private static final long SAMPLING_INTERVAL_NS = 2_000_000;
   private static final long NO_TASK = 0;
 
-  private final IntervalTimer timer = 
+  private final IntervalTimer timer =
       new IntervalTimer(2 * SAMPLING_INTERVAL_NS, SAMPLING_INTERVAL_NS);
 
   /** Whichever thread resets this decides whether the task has finished or is detached. */

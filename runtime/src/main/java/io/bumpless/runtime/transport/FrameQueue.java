@@ -25,8 +25,8 @@ final class FrameQueue {
   }
 
   /**
-   * Queues a frame whose body is the heap buffers {@code parts}. {@link #copyBorrowedFrame} must follow
-   * before they change, and before the next frame.
+   * Queues a frame whose body is the heap buffers {@code parts}. {@link #copyBorrowedFrame} must
+   * follow before they change, and before the next frame.
    */
   void borrowFrame(ByteBuffer... parts) {
     int bodyBytes = 0;

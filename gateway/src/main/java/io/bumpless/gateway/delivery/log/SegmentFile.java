@@ -1,9 +1,9 @@
 package io.bumpless.gateway.delivery.log;
-import io.bumpless.protocol.codec.ByteSink;
 
 import io.bumpless.protocol.Codec;
 import io.bumpless.protocol.FormatVersions;
 import io.bumpless.protocol.ResultBlock;
+import io.bumpless.protocol.codec.ByteSink;
 import io.bumpless.runtime.Storage;
 import io.bumpless.runtime.StorageFile;
 import io.bumpless.runtime.storage.ChecksummedFrame;
