@@ -13,6 +13,7 @@ import io.bumpless.manager.planning.PlanningService;
 import io.bumpless.manager.relocation.RelocationDriver;
 import io.bumpless.manager.state.DesiredState;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** What a manager does for the one term in which it leads. */
 public final class Leader {
@@ -97,9 +98,9 @@ public final class Leader {
     }
     isAdvanceRequested = false;
     long startNs = context.environment().clock().getMonotonicNs();
-    Optional<Layout> layout = findCurrentLayout();
+    Layout layout = findCurrentLayout().orElseGet(this::findLastLayout);
     if (wasLastLayoutUsable) {
-      changes.advance(layout.orElse(null));
+      changes.advance(layout);
     }
     long durationNs = context.environment().clock().getMonotonicNs() - startNs;
     if (durationNs > SLOW_ADVANCE_NS) {
@@ -158,9 +159,19 @@ public final class Leader {
         !context.monitor().isInGracePeriod()
             && (layout == null ? wasLastLayoutUsable : !layout.hasUnknownNodes());
     DesiredState desired = context.getState().getDesired();
-    // The layout of a superseded transition is inconsistent until its driver has queued it again.
-    return wasLastLayoutUsable && desired.transitions().stream().noneMatch(desired::isSuperseded)
+    return wasLastLayoutUsable && isConsistent(desired)
         ? Optional.ofNullable(layout)
         : Optional.empty();
+  }
+
+  /** During a stream of changes, a layout may always be outdated by the time it is built. */
+  private @Nullable Layout findLastLayout() {
+    Layout layout = context.monitor().getLayout();
+    return layout != null && isConsistent(layout.getDesired()) ? layout : null;
+  }
+
+  /** The layout of a superseded transition is inconsistent until its driver has queued it again. */
+  private static boolean isConsistent(DesiredState desired) {
+    return desired.transitions().stream().noneMatch(desired::isSuperseded);
   }
 }

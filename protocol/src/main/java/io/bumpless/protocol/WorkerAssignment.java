@@ -119,17 +119,33 @@ public record WorkerAssignment(
    * @param inputStreamIds the stream of each input, then the sealed stream of each delayed input
    * @param heldInputs the delayed inputs whose sealed streams have a {@link
    *     io.bumpless.model.HeldValue}
+   * @param preparedEpoch the first number of its change, by which a worker keeps the loaded code
+   *     and the migrated state when that number changes
    */
   public record Revision(
       long epoch,
       @Nullable ComponentDefinition definition,
       List<Integer> inputStreamIds,
-      @Since(4) List<String> heldInputs) {
+      @Since(4) List<String> heldInputs,
+      @Since(4) long preparedEpoch) {
 
     /** Creates a revision without held inputs. */
     public Revision(
         long epoch, @Nullable ComponentDefinition definition, List<Integer> inputStreamIds) {
       this(epoch, definition, inputStreamIds, List.of());
+    }
+
+    /** Creates a revision whose change has its first number. */
+    public Revision(long epoch, @Nullable ComponentDefinition definition, List<Integer> inputStreamIds, List<String> heldInputs) {
+      this(epoch, definition, inputStreamIds, heldInputs, epoch);
+    }
+
+    public Revision {
+      preparedEpoch = preparedEpoch == 0 ? epoch : preparedEpoch;
+    }
+
+    public Revision withEpoch(long newEpoch) {
+      return new Revision(newEpoch, definition, inputStreamIds, heldInputs, preparedEpoch);
     }
   }
 
@@ -200,12 +216,17 @@ public record WorkerAssignment(
    * Checks an unchanged component on the rehearsed outputs of a delayed input, or on those of
    * another check. The change of {@code epoch} may be another region's.
    *
+   * @param revisionEpoch that of the revision that will read those outputs
    * @param producerIdsByInput for each input stream whose producer is rehearsed or checked, that
    *     producer
    * @param sharesOutputs whether other checks may fetch the outputs of this one
    */
   public record DelayedCheck(
-      long epoch, int streamId, Map<Integer, Integer> producerIdsByInput, boolean sharesOutputs) {}
+      long epoch,
+      int streamId,
+      long revisionEpoch,
+      Map<Integer, Integer> producerIdsByInput,
+      boolean sharesOutputs) {}
 
   /**
    * An epoch of the region that is not activated yet, and for which this worker rehearses or

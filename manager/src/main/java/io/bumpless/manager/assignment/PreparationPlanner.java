@@ -1,6 +1,8 @@
 package io.bumpless.manager.assignment;
 
 import io.bumpless.manager.cluster.DelayedChecks;
+import io.bumpless.manager.cluster.Layout;
+import io.bumpless.manager.cluster.RehearsalScope;
 import io.bumpless.manager.state.Deployment;
 import io.bumpless.manager.state.Region;
 import io.bumpless.manager.state.RegionMap;
@@ -36,49 +38,57 @@ final class PreparationPlanner {
   private final Map<String, Part> partsByWorker = new HashMap<>();
 
   /** {@code table} must have the subscriptions of components and fragments, and no others. */
-  PreparationPlanner(EntryTable table, RegionMap regions, List<Transition> transitions) {
+  PreparationPlanner(EntryTable table, Layout layout) {
     this.table = table;
-    this.regions = regions;
+    regions = layout.getRegionMap();
     overlap = regions.getDeployment();
-    if (!transitions.isEmpty()) {
-      transitions.forEach(this::addTransition);
-      DelayedChecks checks = new DelayedChecks(transitions, overlap);
-      regions.getRegions().forEach(region -> addChecks(region.getId(), checks.planChecks(region)));
+    Map<Integer, List<DelayedCheck>> checksByRegion = new TreeMap<>();
+    for (RehearsalScope scope : layout.getRehearsalScopes()) {
+      // Without an entry, no worker reports the epoch as prepared.
+      if (scope.findAwaitedPredecessor().isEmpty()) {
+        addTransition(scope);
+        DelayedChecks checks = new DelayedChecks(scope, overlap);
+        for (Region region : regions.getRegions()) {
+          checksByRegion
+              .computeIfAbsent(region.getId(), _ -> new ArrayList<>())
+              .addAll(checks.planChecks(region));
+        }
+      }
     }
+    checksByRegion.forEach(this::addChecks);
   }
 
   Part getPart(String worker) {
     return partsByWorker.computeIfAbsent(worker, _ -> new Part());
   }
 
-  private void addTransition(Transition transition) {
+  private void addTransition(RehearsalScope scope) {
     Map<Integer, List<Integer>> rehearsedIdsByRegion = new TreeMap<>();
-    for (var group : transition.groups()) {
+    for (var group : scope.getTransition().groups()) {
       rehearsedIdsByRegion.put(regions.getRegion(group.groupId()).getId(), new ArrayList<>());
     }
-    for (int streamId : transition.rehearsedStreamIds()) {
+    for (int streamId : scope.getStreamIds()) {
       Region region = regions.findRegion(streamId);
       if (region != null) {
         rehearsedIdsByRegion.getOrDefault(region.getId(), new ArrayList<>()).add(streamId);
       }
     }
     rehearsedIdsByRegion.forEach(
-        (regionId, streamIds) -> addRegion(transition, regions.getRegion(regionId), streamIds));
+        (regionId, streamIds) -> addRegion(scope, regions.getRegion(regionId), streamIds));
   }
 
-  private void addRegion(Transition transition, Region region, List<Integer> rehearsedIds) {
+  private void addRegion(RehearsalScope scope, Region region, List<Integer> rehearsedIds) {
+    Transition transition = scope.getTransition();
     long epoch = transition.epoch();
-    List<Integer> groupIds = region.findGroupIds(epoch);
-    if (groupIds.isEmpty()) {
-      return;
-    }
+    List<Integer> groupIds = region.findGroupIds(transition);
     Map<String, List<Integer>> rehearsedIdsByWorker = groupByReader(rehearsedIds);
     Map<String, List<Integer>> downstreamIdsByWorker =
-        groupByReader(transition.findDownstreamIds(overlap, Set.copyOf(rehearsedIds)));
+        groupByReader(scope.findDownstreamIds(rehearsedIds));
     Map<String, Set<Integer>> groupIdsByWorker =
         chooseGroups(transition, region, groupIds, rehearsedIdsByWorker);
     groupIdsByWorker.forEach(
-        (worker, watchedIds) -> {
+        (worker, chosenIds) -> {
+          Set<Integer> watchedIds = transition.isDeferred() ? Set.of() : chosenIds;
           Part part = getPart(worker);
           part.entries()
               .add(

@@ -155,8 +155,7 @@ final class WorkerEntries {
         latestEpochsByWorker.merge(worker, summary.latestEpoch(), Math::max);
       }
     }
-    PreparationPlanner preparations =
-        new PreparationPlanner(table, layout.getRegionMap(), layout.getDesired().transitions());
+    PreparationPlanner preparations = new PreparationPlanner(table, layout);
     for (String worker : workers) {
       PreparationPlanner.Part part = preparations.getPart(worker);
       part.entries()

@@ -46,11 +46,22 @@ abstract sealed class ChangeDriver permits PlanningDriver, PreparationDriver, Ac
     return change == current;
   }
 
-  /** Proposes the next step if it is due. {@code layout} is null while it is being built. */
+  /** Proposes the next step if it is due. {@code layout} may be that of an earlier state. */
   final void advance(@Nullable Layout layout) {
+    if (isProposalSettled()) {
+      pause(0);
+    }
     if (!isPaused()) {
       runStep(() -> checkAndStep(layout));
     }
+  }
+
+  /**
+   * Returns true if the last proposal has taken effect or never will, although the change is in the
+   * same state.
+   */
+  boolean isProposalSettled() {
+    return false;
   }
 
   /** Takes the next step of a change that may go on. */
@@ -133,7 +144,7 @@ abstract sealed class ChangeDriver permits PlanningDriver, PreparationDriver, Ac
       abort("a change freeze is in force");
     } else if (change.state() != ChangeState.QUEUED
         && context.getState().getDesired().isSuperseded(getTransition())) {
-      propose(new LogEntry.Requeue(getTransition().epoch()));
+      propose(new LogEntry.Requeue(getTransition().epoch(), ""));
     } else {
       takeNextStep(layout);
     }

@@ -39,10 +39,7 @@ public final class ChangeScheduler {
     this.planning = planning;
   }
 
-  /**
-   * Proposes each step that is due. {@code layout} is that of the current desired state, or null
-   * while that is being built.
-   */
+  /** Proposes each step that is due. {@code layout} is the newest that has been built, if any. */
   public void advance(@Nullable Layout layout) {
     ClusterState state = context.getState();
     if (!ActivationBatch.createAll(state.getCommittedTransitions()).equals(batches)) {
@@ -75,13 +72,24 @@ public final class ChangeScheduler {
     }
   }
 
+  /** Commits the held change {@code changeId} for {@code user}. */
+  public void proposeApproval(String changeId, String user) {
+    Transition transition =
+        requireNonNull(context.getState().getDesired().findTransition(changeId));
+    LogEntry approval = new LogEntry.Approve(changeId, context.createOrigin(user));
+    if (transition.isDeferred()) {
+      context.propose(approval);
+    } else {
+      proposeCommit(transition, approval);
+    }
+  }
+
   /**
-   * Commits the prepared change {@code changeId}, or rolls it back if it is invalid together with
-   * changes of other regions that were committed first.
+   * Proposes {@code commit}, or rolls {@code transition} back if it is invalid together with the
+   * changes that were committed first.
    */
-  public void proposeCommit(String changeId, String user, List<String> warnings) {
+  void proposeCommit(Transition transition, LogEntry commit) {
     DesiredState desired = context.getState().getDesired();
-    Transition transition = requireNonNull(desired.findTransition(changeId));
     context
         .getState()
         .getCommittedTransitions()
@@ -90,14 +98,13 @@ public final class ChangeScheduler {
     List<String> errors =
         committingEpochs.add(transition.epoch()) ? validateCommits(transition) : List.of();
     if (errors.isEmpty()) {
-      context.propose(
-          new LogEntry.Commit(transition.epoch(), context.createOrigin(user), warnings));
+      context.propose(commit);
     } else {
       committingEpochs.remove(transition.epoch());
       context.propose(
           new LogEntry.Abort(
-              changeId,
-              "after a concurrent change of another region, " + errors.getFirst(),
+              transition.changeId(),
+              "after a concurrent change, " + errors.getFirst(),
               context.createOrigin(LogEntry.Origin.MANAGER)));
     }
   }
@@ -113,6 +120,30 @@ public final class ChangeScheduler {
   boolean isPlacing() {
     return driversById.values().stream()
         .anyMatch(driver -> driver instanceof PlanningDriver planner && planner.isPlacing());
+  }
+
+  /**
+   * Returns the driver of a change ahead of {@code driver}'s that {@code planned} must wait for.
+   */
+  @Nullable PlanningDriver findReservation(PlanningDriver driver, Transition planned) {
+    for (ChangeDriver other : driversById.values()) {
+      if (other.equals(driver)) {
+        break;
+      }
+      if (other instanceof PlanningDriver earlier && earlier.reservesRegionsOf(planned)) {
+        return earlier;
+      }
+    }
+    return null;
+  }
+
+  /** Returns the drivers of the changes that cannot be committed before {@code transition}. */
+  List<PreparationDriver> listSuccessors(Transition transition) {
+    return context.getState().getDesired().listSuccessors(transition).stream()
+        .map(successor -> driversById.get(successor.changeId()))
+        .filter(PreparationDriver.class::isInstance)
+        .map(PreparationDriver.class::cast)
+        .toList();
   }
 
   boolean isCurrent(ChangeDriver driver) {

@@ -14,9 +14,11 @@ import io.bumpless.protocol.api.ChangeRequest;
 import io.bumpless.protocol.api.PlanReport;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Holds the plan of a change against what its submitter has seen, and against other changes. */
 record PlanReview(ClusterState state, Change change) {
@@ -92,12 +94,12 @@ record PlanReview(ClusterState state, Change change) {
 
   /** A scope cannot lock the name of an automatic group, which only planning chooses. */
   private List<String> describeSharedGroups(Transition planned) {
-    Set<String> names = planned.groups().stream().map(GroupPlan::name).collect(Collectors.toSet());
+    Set<String> names = listNewGroups(planned).map(GroupPlan::name).collect(Collectors.toSet());
     return state.getDesired().transitions().stream()
         .filter(other -> !other.changeId().equals(change.getId()))
         .flatMap(
             other ->
-                other.groups().stream()
+                listNewGroups(other)
                     .filter(group -> names.contains(group.name()))
                     .map(
                         group ->
@@ -106,5 +108,11 @@ record PlanReview(ClusterState state, Change change) {
                                 + " belongs to the unfinished change "
                                 + other.changeId()))
         .toList();
+  }
+
+  private Stream<GroupPlan> listNewGroups(Transition transition) {
+    Map<Integer, GroupPlan> running = state.getDesired().deployment().groups();
+    return transition.listEditedGroups().stream()
+        .filter(group -> !running.containsKey(group.groupId()));
   }
 }

@@ -17,11 +17,14 @@ import io.bumpless.manager.state.ChangeQueue;
 import io.bumpless.manager.state.ClusterState;
 import io.bumpless.manager.state.DesiredState;
 import io.bumpless.manager.state.LogEntry;
+import io.bumpless.manager.state.Transition;
 import io.bumpless.model.Network;
 import io.bumpless.protocol.api.ChangeRequest;
+import io.bumpless.protocol.api.ChangeState;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Inspects and places a queued change, and proposes its transition or its refusal. */
@@ -31,6 +34,7 @@ final class PlanningDriver extends ChangeDriver {
     INSPECTING,
     INSPECTED,
     PLACING,
+    WAITING,
     MOVING,
     PLACED
   }
@@ -38,12 +42,25 @@ final class PlanningDriver extends ChangeDriver {
   /** The result of an inspection that started while {@code epoch} ran. */
   private record Inspected(Inspection inspection, StateReplacement replacement, long epoch) {}
 
+  /** For this long, a change that waits for one transition keeps later ones out of its regions. */
+  private static final long RESERVATION_NS = 1_000_000_000;
+
   private final PlanningService planning;
   private final PlacementRetry placementRetry;
   private PlanningStep planningStep = PlanningStep.NOT_STARTED;
   private @Nullable Inspected inspected;
   private @Nullable Plan planWithMoves;
   private @Nullable EarlyMoves earlyMoves;
+
+  /** The version of the desired state for which the last placement started. */
+  private long baseVersion;
+
+  /** The last conflict with a transition in flight. */
+  private Plan.@Nullable Conflict conflict;
+
+  private long conflictNs;
+
+  private BooleanSupplier hasWaitEnded = () -> true;
 
   PlanningDriver(
       LeaderContext context, PlanningService planning, ChangeScheduler scheduler, Change change) {
@@ -55,6 +72,29 @@ final class PlanningDriver extends ChangeDriver {
   boolean isPlacing() {
     return planningStep == PlanningStep.PLACING
         || (planningStep == PlanningStep.PLACED && isPaused());
+  }
+
+  /**
+   * Returns true if {@code later} must let this change go first. A stream of conflicting changes
+   * would otherwise starve it.
+   */
+  boolean reservesRegionsOf(Transition later) {
+    if (conflict == null || !conflict.planned().sharesGroupWith(later)) {
+      return false;
+    }
+    Transition other = findInFlight(conflict.other());
+    return change.isRevert()
+        || (getMonotonicNs() - conflictNs < RESERVATION_NS
+            && (other == null
+                || (!other.isDeferred()
+                    && context.getState().getChange(other).state() != ChangeState.HELD)));
+  }
+
+  @Override
+  boolean isProposalSettled() {
+    return planningStep == PlanningStep.WAITING
+        ? hasWaitEnded.getAsBoolean()
+        : planningStep == PlanningStep.PLACED && !context.getState().isPlanValid(baseVersion);
   }
 
   @Override
@@ -71,6 +111,7 @@ final class PlanningDriver extends ChangeDriver {
     switch (planningStep) {
       case NOT_STARTED -> startInspection();
       case INSPECTED, PLACED -> startPlacement(requireNonNull(inspected));
+      case WAITING -> checkWait();
       case MOVING -> advanceMoves(requireNonNull(earlyMoves), requireNonNull(planWithMoves));
       case INSPECTING, PLACING -> {}
     }
@@ -131,6 +172,7 @@ final class PlanningDriver extends ChangeDriver {
       return;
     }
     planningStep = PlanningStep.PLACING;
+    baseVersion = context.getState().getDesired().version();
     placementRetry.recordAttempt(result.inspection());
     planning.placeChange(
         change.getId(),
@@ -147,6 +189,9 @@ final class PlanningDriver extends ChangeDriver {
       return; // A revert overtook the change, or an operator cancelled it.
     }
 
+    if (waitsForOtherChange(plan)) {
+      return;
+    }
     if (plan.transition() != null) {
       PlanReview review = new PlanReview(context.getState(), change);
       List<String> refusals = review.listRefusals(plan);
@@ -198,7 +243,8 @@ final class PlanningDriver extends ChangeDriver {
                   !plan.report().deletedState().isEmpty(),
                   context.getState().getDesired().deployment(),
                   holders),
-              review.listWarnings(plan.report(), replacement)));
+              review.listWarnings(plan.report(), replacement),
+              baseVersion));
     } else if (placementRetry.isRetryRequired(plan)) {
       planningStep = PlanningStep.INSPECTED;
       pause(PlacementRetry.INTERVAL_NS);
@@ -208,6 +254,54 @@ final class PlanningDriver extends ChangeDriver {
     } else {
       refuse(plan.report().refusals());
     }
+  }
+
+  /** Starts to wait if {@code plan} conflicts with a transition, or an earlier change does. */
+  private boolean waitsForOtherChange(Plan plan) {
+    Plan.Conflict found = plan.conflict();
+    if (found != null) {
+      conflict = found;
+      conflictNs = getMonotonicNs();
+      startWait(found.other().changeId(), () -> findInFlight(found.other()) == null);
+      return true;
+    }
+    Transition planned = plan.transition();
+    PlanningDriver earlier = planned == null ? null : scheduler.findReservation(this, planned);
+    if (earlier != null) {
+      startWait(
+          earlier.change.getId(),
+          () ->
+              !scheduler.isCurrent(earlier) || !earlier.reservesRegionsOf(requireNonNull(planned)));
+    }
+    return earlier != null;
+  }
+
+  private void startWait(String changeId, BooleanSupplier hasEnded) {
+    planningStep = PlanningStep.WAITING;
+    hasWaitEnded = hasEnded;
+    context
+        .waitReasonsByQueuedChange()
+        .put(change.getId(), "change " + changeId + " must finish first");
+    checkWait();
+  }
+
+  private void checkWait() {
+    Transition other = conflict == null ? null : findInFlight(conflict.other());
+    if (hasWaitEnded.getAsBoolean()) {
+      planningStep = PlanningStep.INSPECTED;
+      context.waitReasonsByQueuedChange().remove(change.getId());
+      advancePlanning();
+    } else if (other != null && context.getState().canRequeue(change, other)) {
+      propose(new LogEntry.Requeue(other.epoch(), change.getId()));
+    }
+  }
+
+  /** Returns {@code transition} under its present number, or null if it has ended. */
+  private @Nullable Transition findInFlight(Transition transition) {
+    Transition current = context.getState().getDesired().findTransition(transition.changeId());
+    return current != null && current.preparedEpoch() == transition.preparedEpoch()
+        ? current
+        : null;
   }
 
   private void advanceMoves(EarlyMoves moves, Plan plan) {

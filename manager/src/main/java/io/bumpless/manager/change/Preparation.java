@@ -2,6 +2,7 @@ package io.bumpless.manager.change;
 
 import io.bumpless.manager.cluster.Layout;
 import io.bumpless.manager.cluster.Observation;
+import io.bumpless.manager.cluster.RehearsalScope;
 import io.bumpless.manager.cluster.SavedStateLayout;
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.Hosting;
@@ -15,6 +16,7 @@ import io.bumpless.protocol.WorkerReport;
 import io.bumpless.protocol.api.ChangeStatus;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -31,24 +33,25 @@ public final class Preparation {
   private static final long LARGE_STATE_BYTES = 64 << 20;
 
   private final Layout layout;
+  private final RehearsalScope scope;
   private final Transition transition;
   private final Observation observation;
   private final ReplicaReadiness readiness;
   private final Set<Integer> differingStreamIds;
 
   /** Only a node with the newest assignment counts as having the plan. */
-  public Preparation(Layout layout, Transition transition, Observation observation) {
-    this(layout, transition, observation, Long.MAX_VALUE);
+  public Preparation(Layout layout, RehearsalScope scope, Observation observation) {
+    this(layout, scope, observation, Long.MAX_VALUE);
   }
 
   /** Every assignment from {@code planVersion} on has the plan. */
-  Preparation(Layout layout, Transition transition, Observation observation, long planVersion) {
+  Preparation(Layout layout, RehearsalScope scope, Observation observation, long planVersion) {
     this.layout = layout;
-    this.transition = transition;
+    this.scope = scope;
+    transition = scope.getTransition();
     this.observation = observation;
     readiness =
-        new ReplicaReadiness(
-            layout.getDesired().deployment(), transition, observation, planVersion);
+        new ReplicaReadiness(layout.getDesired().deployment(), scope, observation, planVersion);
     differingStreamIds =
         RehearsalVote.findDifferingStreamIds(readiness.getReportsByWorker().values());
   }
@@ -121,7 +124,12 @@ public final class Preparation {
 
   /** Returns what prevents the commit, if anything. */
   public Optional<String> findUnmetPrecondition() {
-    return findFirst(transition.groups(), this::findUnmetPrecondition)
+    return scope
+        .findAwaitedPredecessor()
+        .map(
+            other ->
+                "change " + other.changeId() + " alters a delayed input, and must finish first")
+        .or(() -> findFirst(transition.groups(), this::findUnmetPrecondition))
         .or(
             () ->
                 findFirst(
@@ -138,7 +146,7 @@ public final class Preparation {
 
   /** In a connected grid, most components may be rehearsed, and only a few hosts are not ready. */
   private Optional<String> findUnrehearsedComponent() {
-    for (int streamId : transition.rehearsedStreamIds()) {
+    for (int streamId : scope.getStreamIds()) {
       Optional<String> reason =
           readiness.areAllReady(layout.getOverlap().getComponent(streamId))
               ? Optional.empty()
@@ -156,7 +164,7 @@ public final class Preparation {
       return Optional.empty();
     }
     return layout.getRegions().stream()
-        .filter(region -> !region.findGroupIds(transition.epoch()).isEmpty())
+        .filter(region -> !region.findGroupIds(transition).isEmpty())
         .flatMap(region -> region.components().stream())
         .filter(
             component ->
@@ -169,10 +177,23 @@ public final class Preparation {
                 "no quorum of the replicas of " + component.spec().name() + " has the plan");
   }
 
+  /**
+   * Returns true while a replica of an edited component loads code, or copies or migrates state.
+   */
+  boolean isLoading() {
+    return transition.edits().stream()
+        .anyMatch(
+            edit ->
+                readiness
+                    .listReachableHosts(
+                        layout.getOverlap().getComponent(edit.streamId()), edit.targets())
+                    .stream()
+                    .anyMatch(host -> readiness.isLoading(host, edit.streamId())));
+  }
+
   /** Returns the straggler whose absence costs the most. */
   public Optional<Straggler> findStraggler() {
-    return new StragglerSearch(layout.getOverlap(), transition, observation, readiness)
-        .findStraggler();
+    return new StragglerSearch(layout.getOverlap(), scope, observation, readiness).findStraggler();
   }
 
   private Optional<String> findUnmetPrecondition(GroupPlan group) {
@@ -248,7 +269,8 @@ public final class Preparation {
 
   public List<ChangeStatus.Transfer> getTransfers() {
     List<ChangeStatus.Transfer> transfers = new ArrayList<>();
-    Set<Integer> streamIds = transition.collectStreamIds();
+    Set<Integer> streamIds = new HashSet<>(scope.getStreamIds());
+    transition.edits().forEach(edit -> streamIds.add(edit.streamId()));
     observation
         .workers()
         .forEach(
@@ -282,7 +304,7 @@ public final class Preparation {
                     name, passed.stepCount(), passed.differingStepCount(), passed.stepTimeNs()));
       }
     }
-    return List.copyOf(rehearsals.values());
+    return transition.selectRehearsals(List.copyOf(rehearsals.values()));
   }
 
   private RehearsalVote collectDigests(int streamId) {

@@ -2,6 +2,7 @@ package io.bumpless.manager.change;
 
 import io.bumpless.manager.LeaderContext;
 import io.bumpless.manager.cluster.Layout;
+import io.bumpless.manager.cluster.RehearsalScope;
 import io.bumpless.manager.state.Change;
 import io.bumpless.manager.state.LogEntry;
 import io.bumpless.manager.state.Transition;
@@ -13,8 +14,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Commits, holds or rolls back a change that the nodes prepare. It commits once every reachable
- * replica of each edited component is ready, and a quorum of each other one that is rehearsed.
+ * Commits, holds, defers or rolls back a change that the nodes prepare. It commits once every
+ * reachable replica of each edited component is ready, and a quorum of each other one that is
+ * rehearsed.
  */
 final class PreparationDriver extends ChangeDriver {
   private static final Logger LOGGER = LoggerFactory.getLogger(PreparationDriver.class);
@@ -25,44 +27,116 @@ final class PreparationDriver extends ChangeDriver {
   /** The same for a {@link Straggler.Kind#SPARE}. */
   private static final long SPARE_TIMEOUT_NS = 200_000_000;
 
+  private enum RarePath {
+    CHANGE_DEFERRED
+  }
+
+  private final DeferralPolicy deferrals;
+
+  /** The number of the transition at the last step. */
+  private long epoch;
+
   /** When a precondition was last unmet. */
   private long lastBlockedNs;
 
-  /** Every assignment from this version on has the change. */
+  /** Every assignment from this version on has {@link #epoch}. */
   private long planVersion = Long.MAX_VALUE;
+
+  /** True if the change waits for nothing but its predecessors. */
+  private boolean isReady;
+
+  /** True if a straggler has had its time while the change was deferred. */
+  private boolean hasAwaitedStraggler;
 
   PreparationDriver(LeaderContext context, ChangeScheduler scheduler, Change change) {
     super(context, scheduler, change);
+    deferrals = new DeferralPolicy(stateStartNs);
+    epoch = getTransition().epoch();
     lastBlockedNs = stateStartNs;
+  }
+
+  boolean isReady() {
+    return isReady;
+  }
+
+  @Override
+  boolean isProposalSettled() {
+    return getTransition().epoch() != epoch;
   }
 
   @Override
   void takeNextStep(@Nullable Layout layout) {
-    if (layout == null) {
-      return;
-    }
-    planVersion = Math.min(planVersion, layout.getDesired().version());
     Transition transition = getTransition();
-    Preparation preparation =
-        new Preparation(layout, transition, context.monitor().observe(), planVersion);
+    if (transition.epoch() != epoch) {
+      epoch = transition.epoch();
+      planVersion = Long.MAX_VALUE;
+      lastBlockedNs = getMonotonicNs();
+      deferrals.recordNewNumber(lastBlockedNs);
+    }
+    isReady = false;
+    RehearsalScope scope = layout == null ? null : layout.findRehearsalScope(transition);
+    if (layout != null && scope != null) {
+      planVersion = Math.min(planVersion, layout.getDesired().version());
+      checkPreparation(
+          transition, new Preparation(layout, scope, context.monitor().observe(), planVersion));
+    }
+  }
+
+  private void checkPreparation(Transition transition, Preparation preparation) {
+    // The rehearsal has the edits of the predecessors, so one of those may be what has failed.
+    boolean isBehind =
+        !transition.isDeferred()
+            && context.getState().findUncommittedPredecessor(transition).isPresent();
     Optional<String> failure =
         preparation.findFailure(worker -> context.monitor().hasReportedSince(worker, stateStartNs));
-    if (failure.isPresent()) {
+    if (failure.isPresent() && !isBehind) {
       abort(failure.get());
-    } else if (change.state() == ChangeState.PREPARING) {
+      return;
+    }
+    if (isBehind) {
+      deferrals.recordUncommittedPredecessor(getMonotonicNs());
+    }
+    if (change.state() == ChangeState.PREPARING && failure.isEmpty()) {
       preparation
           .findUnmetPrecondition()
           .ifPresentOrElse(
               waitReason -> recordBlocker(transition, waitReason),
-              () -> finishPreparation(transition, preparation));
+              () -> finishPreparation(transition, preparation, isBehind));
+    }
+    if (!isReady && !isPaused() && !transition.isDeferred() && mustDefer(transition, preparation)) {
+      context.environment().pathCounter().countPath(RarePath.CHANGE_DEFERRED);
+      propose(new LogEntry.Defer(epoch));
     }
   }
 
-  private void finishPreparation(Transition transition, Preparation preparation) {
+  private boolean mustDefer(Transition transition, Preparation preparation) {
+    List<PreparationDriver> successors = scheduler.listSuccessors(transition);
+    return !successors.isEmpty()
+        && (change.state() == ChangeState.HELD
+            || successors.stream()
+                .anyMatch(successor -> context.getState().canRequeue(successor.change, transition))
+            || deferrals.checkTimeouts(
+                getMonotonicNs(),
+                preparation::isLoading,
+                successors.stream().anyMatch(PreparationDriver::isReady)));
+  }
+
+  private void finishPreparation(Transition transition, Preparation preparation, boolean isBehind) {
     Straggler straggler = preparation.findStraggler().orElse(null);
     if (straggler != null && waitsFor(straggler, transition)) {
       return;
     }
+    isReady = true;
+    if (transition.isDeferred() && deferrals.allowsResumption(getMonotonicNs())) {
+      hasAwaitedStraggler = straggler != null && straggler.kind() == Straggler.Kind.REPLICA;
+      propose(new LogEntry.Resume(epoch));
+    } else if (!transition.isDeferred() && !isBehind) {
+      commitOrHold(transition, preparation, straggler);
+    }
+  }
+
+  private void commitOrHold(
+      Transition transition, Preparation preparation, @Nullable Straggler straggler) {
     Optional<String> inputLoss = preparation.findInputLoss();
     if (inputLoss.isPresent()
         && (change.request() == null || !change.request().allowsInputLoss())) {
@@ -86,7 +160,9 @@ final class PreparationDriver extends ChangeDriver {
             : List.of("it was committed with reduced redundancy: " + straggler.reason());
     warnings.forEach(warning -> LOGGER.warn("Change {}: {}", change.getId(), warning));
     pause(PROPOSAL_RETRY_NS);
-    scheduler.proposeCommit(change.getId(), change.decision().user(), warnings);
+    scheduler.proposeCommit(
+        transition,
+        new LogEntry.Commit(epoch, context.createOrigin(change.decision().user()), warnings));
   }
 
   /** A revert has run before and may be urgent, so it needs no second rehearsal. */
@@ -100,7 +176,9 @@ final class PreparationDriver extends ChangeDriver {
       return true;
     }
     return waitedNs
-        < (straggler.kind() == Straggler.Kind.SPARE ? SPARE_TIMEOUT_NS : STRAGGLER_TIMEOUT_NS);
+        < (straggler.kind() == Straggler.Kind.SPARE || hasAwaitedStraggler
+            ? SPARE_TIMEOUT_NS
+            : STRAGGLER_TIMEOUT_NS);
   }
 
   private void recordBlocker(Transition transition, String waitReason) {

@@ -1,6 +1,7 @@
 package io.bumpless.manager.change;
 
 import io.bumpless.manager.cluster.Observation;
+import io.bumpless.manager.cluster.RehearsalScope;
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.Deployment;
 import io.bumpless.manager.state.Transition;
@@ -29,7 +30,8 @@ final class ReplicaReadiness {
    * or change is on its way there.
    */
   ReplicaReadiness(
-      Deployment applied, Transition transition, Observation observation, long planVersion) {
+      Deployment applied, RehearsalScope scope, Observation observation, long planVersion) {
+    Transition transition = scope.getTransition();
     this.applied = applied;
     this.observation = observation;
     nodesWithPlan = new HashSet<>(observation.currentNodes());
@@ -51,7 +53,7 @@ final class ReplicaReadiness {
                 nodesWithPlan.add(gateway);
               }
             });
-    reportedStreamIds.addAll(transition.rehearsedStreamIds());
+    reportedStreamIds.addAll(scope.getStreamIds());
     transition.edits().stream()
         .filter(edit -> edit.revision() != null && !edit.isRemoval())
         .forEach(edit -> reportedStreamIds.add(edit.streamId()));
@@ -91,6 +93,11 @@ final class ReplicaReadiness {
   boolean lacksOnlyRehearsal(String host, int streamId) {
     PreparationReport report = reportsByWorker.get(host);
     return report != null && report.isLoaded(streamId) && observation.isCaughtUp(host, streamId);
+  }
+
+  /** Returns true if that replica has the plan, and lacks more than its rehearsal. */
+  boolean isLoading(String host, int streamId) {
+    return hasPlan(host) && !isReady(host, streamId) && !lacksOnlyRehearsal(host, streamId);
   }
 
   boolean areAllReady(DeployedComponent component) {

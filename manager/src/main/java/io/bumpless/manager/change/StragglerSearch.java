@@ -1,6 +1,7 @@
 package io.bumpless.manager.change;
 
 import io.bumpless.manager.cluster.Observation;
+import io.bumpless.manager.cluster.RehearsalScope;
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.Deployment;
 import io.bumpless.manager.state.Transition;
@@ -10,7 +11,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Stream;
 
 /** Finds the nodes and replicas that a change can do without, but waits for a bounded time. */
@@ -19,17 +19,17 @@ final class StragglerSearch {
   private static final int COMPARED_COUNT = 2;
 
   private final Deployment overlap;
-  private final Transition transition;
+  private final RehearsalScope scope;
   private final Observation observation;
   private final ReplicaReadiness readiness;
 
   StragglerSearch(
       Deployment overlap,
-      Transition transition,
+      RehearsalScope scope,
       Observation observation,
       ReplicaReadiness readiness) {
     this.overlap = overlap;
-    this.transition = transition;
+    this.scope = scope;
     this.observation = observation;
     this.readiness = readiness;
   }
@@ -37,7 +37,7 @@ final class StragglerSearch {
   /** Returns the straggler whose absence costs the most. */
   Optional<Straggler> findStraggler() {
     List<Transition.Edit> edits =
-        transition.edits().stream()
+        scope.getTransition().edits().stream()
             .filter(edit -> !readiness.areAllReady(overlap.getComponent(edit.streamId())))
             .toList();
     Optional<String> outdatedNode =
@@ -65,11 +65,11 @@ final class StragglerSearch {
    * worker that cannot store the plan would never rehearse, so it counts as a lesser straggler.
    */
   private Optional<String> findMissingRehearsal(List<Transition.Edit> edits) {
-    Set<Integer> rehearsedIds =
-        edits.isEmpty() ? Set.of() : Set.copyOf(transition.rehearsedStreamIds());
     for (Transition.Edit edit : edits) {
       int streamId = edit.streamId();
-      if (edit.revision() == null || edit.isRewiredOnly() || !rehearsedIds.contains(streamId)) {
+      if (edit.revision() == null
+          || edit.isRewiredOnly()
+          || !scope.getStreamIds().contains(streamId)) {
         continue;
       }
       List<String> hosts =

@@ -6,6 +6,7 @@ import io.bumpless.manager.state.DesiredState;
 import io.bumpless.manager.state.IdMap;
 import io.bumpless.manager.state.Region;
 import io.bumpless.manager.state.RegionMap;
+import io.bumpless.manager.state.Transition;
 import io.bumpless.model.NodeRole;
 import io.bumpless.model.Topology;
 import io.bumpless.protocol.GatewayAssignment.GroupPlan;
@@ -13,7 +14,9 @@ import io.bumpless.protocol.TransferMessage;
 import io.bumpless.protocol.WorkerAssignment;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -40,6 +43,7 @@ public final class Layout {
   private final RegionMap regions;
   private final RegionMap appliedRegions;
   private final SavedStateLayout savedStates;
+  private final Map<Long, RehearsalScope> rehearsalsByEpoch = new LinkedHashMap<>();
   private final int requiredCopyCount;
 
   /** By node, the count of the components that it holds or the groups that it hosts. */
@@ -63,6 +67,9 @@ public final class Layout {
     this.checkpointInterval = checkpointInterval;
     overlap = desired.createOverlap();
     savedStates = new SavedStateLayout(desired, overlap);
+    for (Transition transition : desired.transitions()) {
+      rehearsalsByEpoch.put(transition.epoch(), new RehearsalScope(transition, desired, overlap));
+    }
     requiredCopyCount = Math.min(COPY_COUNT, topology.getNames(NodeRole.WORKER).size());
     RegionMap previousRegions = previous == null ? RegionMap.EMPTY : previous.regions;
     regions = previousRegions.updateTo(overlap);
@@ -104,6 +111,16 @@ public final class Layout {
   /** Returns the deployment with the revisions and hosts of every transition. */
   public Deployment getOverlap() {
     return overlap;
+  }
+
+  /** Returns one for each transition, by ascending epoch. */
+  public Collection<RehearsalScope> getRehearsalScopes() {
+    return rehearsalsByEpoch.values();
+  }
+
+  /** Returns null if {@code transition} has got its number after this version. */
+  public @Nullable RehearsalScope findRehearsalScope(Transition transition) {
+    return rehearsalsByEpoch.get(transition.epoch());
   }
 
   /** Returns the regions of the overlap. */

@@ -39,6 +39,11 @@ final class FormatTwoRevertRules implements RevertRules {
   }
 
   @Override
+  public boolean locksRegions() {
+    return true;
+  }
+
+  @Override
   public boolean auditsEffects() {
     return false;
   }

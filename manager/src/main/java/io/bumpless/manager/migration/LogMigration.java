@@ -15,11 +15,21 @@ import org.jspecify.annotations.Nullable;
 public final class LogMigration {
   private static final RevertRules FORMAT_TWO_REVERT_RULES = new FormatTwoRevertRules();
 
+  private static final RevertRules FORMAT_THREE_REVERT_RULES =
+      new RevertRules() {
+        @Override
+        public boolean locksRegions() {
+          return true;
+        }
+      };
+
   private LogMigration() {}
 
   /** Returns the rules of a revert that was logged with {@code logVersion}. */
   public static RevertRules getRevertRules(int logVersion) {
-    return logVersion < 3 ? FORMAT_TWO_REVERT_RULES : RevertRules.CURRENT;
+    return logVersion < 3
+        ? FORMAT_TWO_REVERT_RULES
+        : logVersion == 3 ? FORMAT_THREE_REVERT_RULES : RevertRules.CURRENT;
   }
 
   public static ClusterState loadSnapshot(byte @Nullable [] stored) {

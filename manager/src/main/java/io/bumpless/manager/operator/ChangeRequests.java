@@ -87,9 +87,9 @@ final class ChangeRequests {
         context -> {
           if (getChange(context, id).state() == ChangeState.HELD) {
             checkCommit(context, getChange(context, id), user);
-            leaders.get().getChanges().proposeCommit(id, user, List.of());
+            leaders.get().getChanges().proposeApproval(id, user);
           }
-          return waitForChange(context, id, change -> change.state() != ChangeState.HELD)
+          return waitForChange(context, id, ChangeRequests::hasCommitEnded)
               .thenApply(
                   status ->
                       requireState(
@@ -125,6 +125,14 @@ final class ChangeRequests {
             watchers
                 .waitUntil(() -> getChange(context, id).state() != knownState, timeoutMs)
                 .thenApply(_ -> new ChangeViews(context).describeChange(getChange(context, id))));
+  }
+
+  /**
+   * A held change that others have overtaken is rehearsed again between its approval and commit.
+   */
+  private static boolean hasCommitEnded(Change change) {
+    boolean isApproved = change.state() == ChangeState.PREPARING && change.decision().unixUs() != 0;
+    return change.state() != ChangeState.HELD && !isApproved;
   }
 
   /** Throws if {@code user} may not commit the held {@code change}, or if it is no longer ready. */

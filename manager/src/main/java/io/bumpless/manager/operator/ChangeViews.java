@@ -4,6 +4,7 @@ import io.bumpless.manager.LeaderContext;
 import io.bumpless.manager.change.Preparation;
 import io.bumpless.manager.change.Straggler;
 import io.bumpless.manager.cluster.Layout;
+import io.bumpless.manager.cluster.RehearsalScope;
 import io.bumpless.manager.state.Change;
 import io.bumpless.manager.state.ClusterState;
 import io.bumpless.manager.state.Transition;
@@ -49,17 +50,25 @@ final class ChangeViews {
     List<ChangeStatus.Rehearsal> rehearsals =
         isHeld ? state.getHeldRehearsals(transition) : List.of();
     Layout layout = context.monitor().getLayout();
-    if (layout == null || layout.getDesired().lastEpoch() < transition.epoch()) {
+    RehearsalScope scope = layout == null ? null : layout.findRehearsalScope(transition);
+    if (layout == null || scope == null) {
       return change.createStatus(
           "the plan has not been sent yet", List.of(), rehearsals, revertedBy);
     }
-    Preparation preparation = new Preparation(layout, transition, context.monitor().observe());
+    Preparation preparation = new Preparation(layout, scope, context.monitor().observe());
     Optional<String> waitReason =
         isHeld
             ? preparation.findUnmetPrecondition()
             : preparation
                 .findUnmetPrecondition()
-                .or(() -> preparation.findStraggler().map(Straggler::reason));
+                .or(() -> preparation.findStraggler().map(Straggler::reason))
+                .or(
+                    () ->
+                        state
+                            .findUncommittedPredecessor(transition)
+                            .map(
+                                other ->
+                                    "change " + other.changeId() + " must be committed first"));
     return change
         .createStatus(waitReason.orElse(""), preparation.getTransfers(), rehearsals, revertedBy)
         .withShadowRuns(context.shadows().listRuns(change.getId()));

@@ -74,13 +74,18 @@ final class AdmissionCheck {
     return runningMode;
   }
 
-  /** Returns the placement and the verdict. Only components in scope get other hosts. */
-  Placement.Result planChange(Predicate<String> isInScope) {
+  /**
+   * Returns the running network with this change, placed, and the verdict. Only components in scope
+   * get other hosts.
+   *
+   * @param isAlone true to leave the transitions in flight out of the analysis
+   */
+  Placement.Result planChange(Predicate<String> isInScope, boolean isAlone) {
     Set<String> workers = new HashSet<>(request.observation().workers().keySet());
     request.desired().drainedNodes().forEach(workers::remove);
     Placement placement = new Placement(request.topology(), workers, request.slowNodes());
     Placement.Result placed =
-        request.desired().transitions().isEmpty()
+        isAlone
             ? planWithTarget(workers)
                 .orElseGet(
                     () ->
@@ -123,18 +128,14 @@ final class AdmissionCheck {
             isInScope,
             /* allowsEarlyMoves= */ false,
             cache);
-    Admission alone =
-        Admission.analyzeChange(
-            request.topology(),
-            runningMode,
-            runningMode.withEdits(pendingMode, placed.mode()),
-            cache);
+    Mode aloneMode = runningMode.withEdits(pendingMode, placed.mode());
+    Admission alone = Admission.analyzeChange(request.topology(), runningMode, aloneMode, cache);
     Admission worse =
         placed.admission().deadlineRefusals().isEmpty() && !alone.deadlineRefusals().isEmpty()
             ? alone
             : placed.admission();
-    return placed.withAdmission(
-        worse.withCapacityOf(request.topology(), runningMode, placed.mode()));
+    return new Placement.Result(
+        aloneMode, worse.withCapacityOf(request.topology(), runningMode, placed.mode()), List.of());
   }
 
   private static SubstationSpec addGroupName(SubstationSpec spec, GroupPlanner groups) {

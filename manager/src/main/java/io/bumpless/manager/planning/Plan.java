@@ -14,12 +14,18 @@ import org.jspecify.annotations.Nullable;
  * @param earlyMoves steps, each with new hosts by stream. If there are any, they must end first,
  *     and the change must then be planned again with {@code targetTasks}
  * @param targetTasks by name, the schedule for which the early moves make room
+ * @param conflict if there is one, the change must be planned again after it, even if it is refused
  */
 public record Plan(
     PlanReport report,
     @Nullable Transition transition,
     List<Map<Integer, List<String>>> earlyMoves,
-    Map<String, Mode.Task> targetTasks) {
+    Map<String, Mode.Task> targetTasks,
+    @Nullable Conflict conflict) {
+
+  /** {@code planned} cannot start before {@code other} has ended. */
+  public record Conflict(Transition planned, Transition other) {}
+
   static Plan createRefusal(long baseEpoch, List<String> refusals) {
     return new Plan(
         new PlanReport(
@@ -43,6 +49,7 @@ public record Plan(
             null),
         null,
         List.of(),
-        Map.of());
+        Map.of(),
+        null);
   }
 }

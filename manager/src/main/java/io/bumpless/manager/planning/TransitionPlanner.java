@@ -3,6 +3,7 @@ package io.bumpless.manager.planning;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.manager.state.DeployedComponent;
+import io.bumpless.manager.state.Deployment;
 import io.bumpless.manager.state.Hosting;
 import io.bumpless.manager.state.Transition;
 import io.bumpless.model.ComponentProfile;
@@ -12,6 +13,7 @@ import io.bumpless.model.analysis.AnalysisCache;
 import io.bumpless.model.analysis.CostModel;
 import io.bumpless.model.analysis.Mode;
 import io.bumpless.model.placement.Placement;
+import io.bumpless.model.plan.NetworkDiff;
 import io.bumpless.model.plan.NetworkGraph;
 import io.bumpless.protocol.GatewayAssignment;
 import io.bumpless.protocol.WorkerAssignment;
@@ -51,6 +53,9 @@ final class TransitionPlanner {
   /** The running components whose streams end: those that are removed or reset. */
   private final Map<String, DeployedComponent> removed = new HashMap<>();
 
+  /** The entries that are added, edited, reset or removed. */
+  private final Set<String> editedNames;
+
   /** The components that are added, edited or reset, in topological order. */
   private final List<ComponentSpec> edited;
 
@@ -59,14 +64,14 @@ final class TransitionPlanner {
     graph = cache.getGraph(request.network());
     analyses = cache.analyses;
     running = cache.getRunningComponents(request.desired().deployment());
-    Set<String> names = request.diff().collectNames();
-    names.addAll(request.resetNames());
-    for (String name : names) {
+    editedNames = request.diff().collectNames();
+    editedNames.addAll(request.resetNames());
+    for (String name : editedNames) {
       if (graph.findComponent(name) == null || request.resetNames().contains(name)) {
         removed.computeIfAbsent(name, running::findComponent);
       }
     }
-    edited = graph.sortTopologically(names);
+    edited = graph.sortTopologically(editedNames);
     streamIds =
         new StreamIds(
             request.desired(),
@@ -80,7 +85,12 @@ final class TransitionPlanner {
     long epoch = request.desired().lastEpoch() + 1;
     AdmissionCheck check =
         new AdmissionCheck(request, running, edited, this::getProfile, groups, analyses);
-    Placement.Result placed = check.planChange(scope::contains);
+    TransitionConflicts conflicts = new TransitionConflicts(request.desired(), graph);
+    Optional<Transition> earlyConflict = conflicts.findConflict(editedNames, collectRewiredNames());
+    Placement.Result placed =
+        check.planChange(
+            scope::contains,
+            earlyConflict.isPresent() || request.desired().transitions().isEmpty());
     Map<String, Mode.Task> differingTasks = new HashMap<>();
     placed
         .mode()
@@ -110,14 +120,53 @@ final class TransitionPlanner {
             streamIds.getNextId(),
             timeoutUs,
             request.desired().deployment().getEpoch().number(),
-            findRegionNames(groupPlans, regionKeysByGroup));
+            findRegionNames(groupPlans, regionKeysByGroup),
+            epoch,
+            createScope(edits, groupPlans));
 
     PlanReport report = reporter.createReport(transition, placed.admission(), checkPayloadTypes());
     return new Plan(
         report,
         report.refusals().isEmpty() ? transition : null,
         listEarlyMoves(placed),
-        differingTasks);
+        differingTasks,
+        earlyConflict
+            .or(() -> conflicts.findConflict(transition, differingTasks.keySet()))
+            .or(
+                () ->
+                    placed.isAdmitted() ? Optional.empty() : conflicts.findInSameRegion(transition))
+            .map(other -> new Plan.Conflict(transition, other))
+            .orElse(null));
+  }
+
+  private Set<String> collectRewiredNames() {
+    Set<String> names = new HashSet<>(request.resetNames());
+    for (NetworkDiff.ComponentEdit edit : request.diff().components()) {
+      if (edit.before() == null
+          || edit.after() == null
+          || !edit.before().hasSameInputs(edit.after())) {
+        names.add(edit.name());
+      }
+    }
+    return names;
+  }
+
+  private Transition.Scope createScope(
+      List<Transition.Edit> edits, List<GatewayAssignment.GroupPlan> groupPlans) {
+    Deployment deployment = request.desired().deployment();
+    List<Integer> editedGroupIds = new ArrayList<>();
+    for (GatewayAssignment.GroupPlan plan : groupPlans) {
+      GatewayAssignment.GroupPlan old = deployment.groups().get(plan.groupId());
+      if (old == null
+          || !old.name().equals(plan.name())
+          || !old.revisions().getLast().hasSameContent(plan.revisions().getFirst())) {
+        editedGroupIds.add(plan.groupId());
+      }
+    }
+    return new Transition.Scope(
+        groupPlans.stream().map(GatewayAssignment.GroupPlan::groupId).toList(),
+        editedGroupIds,
+        !editedGroupIds.isEmpty() || edits.stream().anyMatch(edit -> edit.isRewiring(deployment)));
   }
 
   private List<Map<Integer, List<String>>> listEarlyMoves(Placement.Result placed) {

@@ -6,6 +6,9 @@ import io.bumpless.manager.cluster.Layout;
 import io.bumpless.manager.cluster.NodeMonitor;
 import io.bumpless.manager.state.Change;
 import io.bumpless.manager.state.ChangeQueue;
+import io.bumpless.manager.state.DeployedComponent;
+import io.bumpless.manager.state.Deployment;
+import io.bumpless.manager.state.DesiredState;
 import io.bumpless.manager.state.Region;
 import io.bumpless.manager.state.Transition;
 import io.bumpless.model.ShadowReport;
@@ -22,6 +25,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +48,9 @@ public final class ShadowCoordinator {
     long nextStartNs = Long.MIN_VALUE;
     boolean isStartNeeded;
     ShadowReport report = ShadowReport.createEmpty();
+
+    /** By stream, the applied revisions of its members when it was started. */
+    Map<Integer, Long> liveEpochs = Map.of();
 
     Run(String changeId, String region) {
       this.changeId = changeId;
@@ -91,7 +99,7 @@ public final class ShadowCoordinator {
       return;
     }
     ShadowPlacement placement = new ShadowPlacement(layout, monitor.observe(), topology);
-    evictRuns(placement.computeSpareBytes());
+    evictRuns(placement.computeSpareBytes(), layout.getDesired().deployment());
     int placementCount = 0;
     for (Map.Entry<ShadowPlan.Id, Region> held : regions.entrySet()) {
       ShadowPlan.Id id = held.getKey();
@@ -100,18 +108,46 @@ public final class ShadowCoordinator {
       if ((needsWorker || run.isStartNeeded)
           && nowNs >= run.nextStartNs
           && placementCount++ < MAX_PLACEMENTS_PER_POLL) {
-        ShadowScope scope = new ShadowScope(held.getValue(), id.epoch());
+        ShadowScope scope = createScope(layout.getDesired(), run.changeId, held.getValue());
         run.nextStartNs = nowNs + RESTART_INTERVAL_NS;
         if (needsWorker) {
           chooseWorker(run, scope, placement);
         } else {
+          run.liveEpochs =
+              collectEpochs(
+                  layout.getDesired().deployment(),
+                  scope.getMembers().stream().map(DeployedComponent::streamId));
           placement
-              .createPlan(scope, id.epoch(), requireNonNull(run.worker))
+              .createPlan(scope, id, requireNonNull(run.worker))
               .ifPresent(plan -> sendCommand(run, new WorkerCommand.StartShadow(plan)));
         }
       }
       sendCommand(run, new WorkerCommand.PollShadow(id));
     }
+  }
+
+  /** A run compares one change with the live network, without the other transitions. */
+  private static ShadowScope createScope(DesiredState desired, String changeId, Region region) {
+    Transition transition = requireNonNull(desired.findTransition(changeId));
+    Deployment overlap = desired.createOverlapWith(transition);
+    return new ShadowScope(
+        new Region(
+            region.groups().stream()
+                .flatMap(group -> Stream.ofNullable(overlap.groups().get(group.groupId())))
+                .toList(),
+            region.components().stream()
+                .flatMap(each -> Stream.ofNullable(overlap.components().get(each.streamId())))
+                .toList()),
+        transition.epoch());
+  }
+
+  private static Map<Integer, Long> collectEpochs(
+      Deployment deployment, Stream<Integer> streamIds) {
+    return streamIds
+        .flatMap(streamId -> Stream.ofNullable(deployment.components().get(streamId)))
+        .collect(
+            Collectors.toMap(
+                DeployedComponent::streamId, component -> component.revisions().getLast().epoch()));
   }
 
   /** Makes {@link #runs} match the held changes, and returns the region of each. */
@@ -125,8 +161,8 @@ public final class ShadowCoordinator {
         continue;
       }
       for (Region region : layout.getRegions()) {
-        if (!region.findGroupIds(transition.epoch()).isEmpty()) {
-          ShadowPlan.Id id = new ShadowPlan.Id(transition.epoch(), region.getId());
+        if (!region.findGroupIds(transition).isEmpty()) {
+          ShadowPlan.Id id = new ShadowPlan.Id(transition.preparedEpoch(), region.getId());
           regions.put(id, region);
           runs.put(
               id,
@@ -141,20 +177,24 @@ public final class ShadowCoordinator {
 
   /**
    * Takes each run off a worker that is down, drained or short of memory. Admission and repair do
-   * not count shadow runs, so that a held change never blocks them.
+   * not count shadow runs, so that a held change never blocks them. It also ends a run once another
+   * change has replaced a live version that the run repeats.
    */
-  private void evictRuns(Map<String, Long> spareBytes) {
+  private void evictRuns(Map<String, Long> spareBytes, Deployment deployment) {
     runs.forEach(
         (id, run) -> {
           if (run.worker == null) {
             return;
           }
           long remainingBytes = spareBytes.getOrDefault(run.worker, -1L) - run.reservedBytes;
-          if (remainingBytes >= 0) {
+          if (remainingBytes >= 0
+              && run.liveEpochs.equals(
+                  collectEpochs(deployment, run.liveEpochs.keySet().stream()))) {
             spareBytes.put(run.worker, remainingBytes);
           } else {
             sendCommand(run, new WorkerCommand.StopShadow(id));
             run.worker = null;
+            run.liveEpochs = Map.of();
           }
         });
   }

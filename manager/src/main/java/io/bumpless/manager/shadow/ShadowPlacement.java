@@ -58,10 +58,10 @@ record ShadowPlacement(Layout layout, Observation observation, Topology topology
   }
 
   /** Returns nothing while a member has no caught-up replica. */
-  Optional<ShadowPlan> createPlan(ShadowScope scope, long epoch, String worker) {
+  Optional<ShadowPlan> createPlan(ShadowScope scope, ShadowPlan.Id id, String worker) {
     Map<Integer, ShadowPlan.StateSource> sources = new HashMap<>();
     for (DeployedComponent member : scope.getMembers()) {
-      boolean isNew = member.creationEpoch() == epoch;
+      boolean isNew = scope.isNew(member);
       TransferMessage.Selector savedState = isNew ? layout.findBaseImage(member) : null;
       if (isNew && savedState == null) {
         continue;
@@ -84,7 +84,7 @@ record ShadowPlacement(Layout layout, Observation observation, Topology topology
               member.trust().generation(),
               savedState));
     }
-    return Optional.of(scope.createPlan(layout.getDesired().getTiming(), sources));
+    return Optional.of(scope.createPlan(id, layout.getDesired().getTiming(), sources));
   }
 
   private Map<String, Long> sumBytesByHost(Collection<DeployedComponent> components) {

@@ -65,7 +65,7 @@ final class ShadowScope {
               });
     }
     region.components().stream()
-        .filter(component -> component.creationEpoch() != epoch)
+        .filter(component -> !isNew(component))
         .forEach(
             component ->
                 liveRoutes.addStream(
@@ -94,12 +94,17 @@ final class ShadowScope {
     return createLiveRoutes().isEmpty();
   }
 
+  boolean isNew(DeployedComponent component) {
+    return component.creationEpoch() == epoch;
+  }
+
   boolean isChanged(DeployedComponent component) {
     return component.revisions().getLast().epoch() == epoch;
   }
 
   /** Members without an entry in {@code sourcesByStream} start from their initial state. */
-  ShadowPlan createPlan(Timing timing, Map<Integer, ShadowPlan.StateSource> sourcesByStream) {
+  ShadowPlan createPlan(
+      ShadowPlan.Id id, Timing timing, Map<Integer, ShadowPlan.StateSource> sourcesByStream) {
     List<ShadowPlan.Member> planned = new ArrayList<>();
     for (DeployedComponent member : members) {
       SortedMap<Integer, Integer> delayedProducers = new TreeMap<>(producersBySealedStream);
@@ -114,8 +119,7 @@ final class ShadowScope {
               delayedProducers,
               sourcesByStream.get(member.streamId())));
     }
-    return new ShadowPlan(
-        new ShadowPlan.Id(epoch, region.getId()), timing, planned, commands, createLiveRoutes());
+    return new ShadowPlan(id, timing, planned, commands, createLiveRoutes());
   }
 
   private List<StreamRoute> createLiveRoutes() {

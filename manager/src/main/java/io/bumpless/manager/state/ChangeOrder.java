@@ -12,21 +12,25 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.function.BiPredicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Which unfinished changes must wait for which, in one version of the replicated state. Changes
- * whose scopes overlap run in queue order, so a region's epoch numbers ascend with their
- * activation.
+ * whose scopes overlap run in queue order, each after the activation of the one before.
  */
 public final class ChangeOrder {
   private final ChangeQueue changes;
   private final Deployment deployment;
+  private final NeighborIndex neighbors;
   private final RegionIndex regions;
   private final Map<String, ChangeScope> scopesById = new HashMap<>();
 
-  ChangeOrder(ChangeQueue changes, Deployment deployment, RegionIndex regions) {
+  ChangeOrder(
+      ChangeQueue changes, Deployment deployment, NeighborIndex neighbors, RegionIndex regions) {
+    this.neighbors = neighbors;
     this.regions = regions;
     this.changes = changes;
     this.deployment = deployment;
@@ -34,18 +38,39 @@ public final class ChangeOrder {
 
   /** Returns a change that must finish before {@code queued} starts, or null. */
   public @Nullable Change findBlocker(Change queued) {
+    return findBlocker(queued, this::haveOverlap);
+  }
+
+  /** Before log format 4, a change locked its whole regions. A replay of such a log needs that. */
+  boolean isRegionLocked(Change queued) {
+    return findBlocker(queued, this::shareRegion) != null;
+  }
+
+  /** Returns true if {@code other} cannot run beside {@code revert}. */
+  boolean isOverlappedBy(Change other, Change revert) {
+    return revert.getRevertRules().locksRegions()
+        ? shareRegion(other, revert)
+        : haveOverlap(other, revert);
+  }
+
+  private @Nullable Change findBlocker(Change queued, BiPredicate<Change, Change> conflict) {
     boolean isAhead = true;
     for (Change other : changes.getUnfinished()) {
       if (other.getId().equals(queued.getId())) {
         isAhead = false;
-      } else if ((isAhead || other.state() != ChangeState.QUEUED) && haveOverlap(queued, other)) {
+      } else if ((isAhead || other.state() != ChangeState.QUEUED) && conflict.test(queued, other)) {
         return other;
       }
     }
     return null;
   }
 
-  boolean haveOverlap(Change first, Change second) {
+  private boolean shareRegion(Change first, Change second) {
+    UnaryOperator<String> getKey = name -> regions.getRegionKey(deployment, name);
+    return getScope(first).mapNames(getKey).overlaps(getScope(second).mapNames(getKey));
+  }
+
+  private boolean haveOverlap(Change first, Change second) {
     return getScope(first).overlaps(getScope(second));
   }
 
@@ -96,14 +121,11 @@ public final class ChangeOrder {
       }
     }
     names.addAll(replacedNames);
-    replacedNames.forEach(name -> names.addAll(regions.getDelayedConsumers(deployment, name)));
-    return new ChangeScope(
-        false,
-        names.stream()
-            .map(name -> regions.getRegionKey(deployment, name))
-            .collect(Collectors.toSet()),
-        replacedNames,
-        delayedProducerNames);
+    neighbors.updateTo(deployment.network());
+    replacedNames.forEach(name -> names.addAll(neighbors.getDelayedConsumers(name)));
+    Stream.concat(edits.collectNames().stream(), resetNames.stream())
+        .forEach(name -> names.addAll(neighbors.getNeighbors(name)));
+    return new ChangeScope(false, names, replacedNames, delayedProducerNames);
   }
 
   private ChangeScope computeRevertScope(Change revert) {

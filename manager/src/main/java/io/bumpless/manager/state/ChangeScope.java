@@ -2,19 +2,21 @@ package io.bumpless.manager.state;
 
 import java.util.Collections;
 import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 
 /**
  * What a change locks from its planning to its end.
  *
  * @param isGlobal true if it locks the whole cluster
- * @param regionKeys the regions that it edits or connects, and the names that it adds
+ * @param names the entries that it edits, and their neighbors
  * @param replacedNames the components whose output stream it creates or ends
  * @param delayedProducerNames the components that its edited ones read as delayed inputs, which is
  *     a shared lock
  */
 record ChangeScope(
     boolean isGlobal,
-    Set<String> regionKeys,
+    Set<String> names,
     Set<String> replacedNames,
     Set<String> delayedProducerNames) {
   static final ChangeScope GLOBAL = new ChangeScope(true, Set.of(), Set.of(), Set.of());
@@ -22,13 +24,22 @@ record ChangeScope(
   /** The scope of a change that planning will refuse. */
   static final ChangeScope EMPTY = new ChangeScope(false, Set.of(), Set.of(), Set.of());
 
+  /** Returns this scope with the result of {@code getKey} in place of each of its names. */
+  ChangeScope mapNames(UnaryOperator<String> getKey) {
+    return new ChangeScope(
+        isGlobal,
+        names.stream().map(getKey).collect(Collectors.toSet()),
+        replacedNames,
+        delayedProducerNames);
+  }
+
   boolean overlaps(ChangeScope other) {
     if (equals(EMPTY) || other.equals(EMPTY)) {
       return false;
     }
     return isGlobal
         || other.isGlobal
-        || !Collections.disjoint(regionKeys, other.regionKeys)
+        || !Collections.disjoint(names, other.names)
         || !Collections.disjoint(replacedNames, other.delayedProducerNames)
         || !Collections.disjoint(delayedProducerNames, other.replacedNames);
   }

@@ -33,6 +33,8 @@ public final class ClusterState {
    * @param deletedImportIds the imports that are stored only because an unfinished change names
    *     them
    * @param maintenanceVersion the last version that maintenance or a resolution has made
+   * @param planningVersion the last version that has made earlier plans void; see {@link
+   *     LogEntry.Prepare}
    */
   public record Snapshot(
       DesiredState desired,
@@ -44,7 +46,8 @@ public final class ClusterState {
       @Since(2) List<Rollout> rollouts,
       @Since(3) List<LogEntry.Part> entryParts,
       @Since(3) List<Long> deletedImportIds,
-      @Since(4) long maintenanceVersion) {
+      @Since(4) long maintenanceVersion,
+      @Since(4) long planningVersion) {
     public static final Snapshot EMPTY =
         new Snapshot(
             DesiredState.EMPTY,
@@ -56,6 +59,7 @@ public final class ClusterState {
             List.of(),
             List.of(),
             List.of(),
+            0,
             0);
   }
 
@@ -68,14 +72,17 @@ public final class ClusterState {
   private final Overtaking overtaking;
   private DesiredState desired;
   private long maintenanceVersion;
+  private long planningVersion;
   private NetworkHistory history;
   private List<ChangeStatus.Rehearsal> heldRehearsals;
   private @Nullable ChangeOrder order;
+  private final NeighborIndex neighbors = new NeighborIndex();
   private final RegionIndex regions = new RegionIndex();
 
   public ClusterState(Snapshot snapshot) {
     desired = snapshot.desired();
     maintenanceVersion = snapshot.maintenanceVersion();
+    planningVersion = snapshot.planningVersion();
     history = snapshot.history();
     rollouts = new Rollouts(snapshot.rollouts());
     entryParts = new EntryParts(snapshot.entryParts());
@@ -98,7 +105,8 @@ public final class ClusterState {
         rollouts.getAll(),
         entryParts.getAll(),
         imports.getDeletedIds(),
-        maintenanceVersion);
+        maintenanceVersion,
+        planningVersion);
   }
 
   public DesiredState getDesired() {
@@ -148,7 +156,7 @@ public final class ClusterState {
 
   public ChangeOrder getOrder() {
     if (order == null) {
-      order = new ChangeOrder(changes, desired.deployment(), regions);
+      order = new ChangeOrder(changes, desired.deployment(), neighbors, regions);
     }
     return order;
   }
@@ -157,15 +165,37 @@ public final class ClusterState {
     return desired.deployment().getEpoch().number() == 0 && changes.getUnfinished().isEmpty();
   }
 
+  /** Returns false if a plan for the desired state of {@code baseVersion} must be made again. */
+  public boolean isPlanValid(long baseVersion) {
+    return baseVersion >= planningVersion;
+  }
+
+  /** Returns the first transition that must be committed before {@code transition} can be. */
+  public Optional<Transition> findUncommittedPredecessor(Transition transition) {
+    return desired.listPredecessors(transition).stream()
+        .filter(other -> !getChange(other).isCommitted())
+        .findFirst();
+  }
+
+  /** Returns true if {@code revert} may send the change of {@code transition} back to the queue. */
+  public boolean canRequeue(Change revert, Transition transition) {
+    Change running = getChange(transition);
+    return !running.isCommitted() && overtaking.canOvertake(revert, running);
+  }
+
+  public Change getChange(Transition transition) {
+    return requireNonNull(changes.find(transition.changeId()));
+  }
+
   public List<Transition> getCommittedTransitions() {
     return desired.transitions().stream()
-        .filter(transition -> requireNonNull(changes.find(transition.changeId())).isCommitted())
+        .filter(transition -> getChange(transition).isCommitted())
         .toList();
   }
 
   /** Returns the rehearsals with which the change of {@code transition} was held. */
   public List<ChangeStatus.Rehearsal> getHeldRehearsals(Transition transition) {
-    return transition.selectRehearsals(heldRehearsals, desired.deployment());
+    return transition.selectRehearsals(heldRehearsals);
   }
 
   /**
@@ -192,30 +222,50 @@ public final class ClusterState {
       case LogEntry.RecordOutage outage -> changes.addOutage(outage);
       case LogEntry.Part part ->
           entryParts.addPart(part).ifPresent(whole -> applyEntry(index, whole));
-      case LogEntry.Requeue(long epoch) ->
-          desired.transitions().stream()
-              .filter(transition -> transition.epoch() == epoch && desired.isSuperseded(transition))
-              .findFirst()
-              .ifPresent(transition -> requeue(index, transition));
+      case LogEntry.Requeue(long epoch, String revertId) ->
+          findTransition(epoch)
+              .filter(
+                  transition ->
+                      desired.isSuperseded(transition) || isOvertakenBy(transition, revertId))
+              .ifPresent(transition -> requeue(index, transition.changeId()));
       case LogEntry.Prepare prepare -> prepare(index, prepare);
+      case LogEntry.Defer(long epoch) ->
+          findTransition(epoch, ChangeState.PREPARING, ChangeState.HELD)
+              .filter(transition -> !transition.isDeferred() && transition.scope() != null)
+              .ifPresent(transition -> desired = desired.withDeferral(index, transition));
+      case LogEntry.Resume(long epoch) ->
+          findTransition(epoch, ChangeState.PREPARING)
+              .filter(Transition::isDeferred)
+              .ifPresent(transition -> desired = desired.withResumption(index, transition));
       case LogEntry.Hold hold ->
-          findRunning(hold.epoch(), ChangeState.PREPARING)
+          findTransition(hold.epoch(), ChangeState.PREPARING)
+              .filter(this::isNextToCommit)
+              .map(this::getChange)
               .ifPresent(
                   change -> {
                     addHeldRehearsals(hold.rehearsals());
                     changes.update(change.withState(ChangeState.HELD, change.decision()));
                   });
+      case LogEntry.Approve(String changeId, Origin origin) -> approve(changeId, origin);
       case LogEntry.Commit(long epoch, Origin origin, List<String> warnings) ->
-          findRunning(epoch, ChangeState.PREPARING, ChangeState.HELD)
-              .filter(change -> !administration.isFrozenFor(change))
-              .filter(change -> administration.isApprovedBy(change, origin.user()))
+          findTransition(epoch, ChangeState.PREPARING, ChangeState.HELD)
+              .filter(this::isNextToCommit)
+              .map(this::getChange)
+              .filter(change -> mayCommit(change, origin))
               .ifPresent(change -> changes.update(change.withCommit(origin, warnings)));
+<<<<<<< HEAD
       case LogEntry.Apply batch -> {
         for (LogEntry.Apply apply : batch.splitByEpoch()) {
           findRunning(apply.epoch().number(), ChangeState.COMMITTED)
               .ifPresent(change -> finishApplied(index, change, apply));
         }
       }
+=======
+      case LogEntry.Apply apply ->
+          findTransition(apply.epoch().number(), ChangeState.COMMITTED)
+              .filter(transition -> desired.listPredecessors(transition).isEmpty())
+              .ifPresent(transition -> finishApplied(index, transition, apply));
+>>>>>>> 19b2bf3f (Run independent changes of one region concurrently)
       case LogEntry.Abort abort -> abort(index, abort);
       case LogEntry.Maintain maintain -> {
         if (maintain.baseVersion()
@@ -248,10 +298,8 @@ public final class ClusterState {
               .descriptions()
               .forEach(line -> administration.addAction(resolve.origin(), line, "resolution"));
           for (long epoch : resolve.requeuedEpochs()) {
-            findRunning(epoch, ChangeState.PREPARING, ChangeState.HELD)
-                .ifPresent(
-                    change ->
-                        requeue(index, requireNonNull(desired.findTransition(change.getId()))));
+            findTransition(epoch, ChangeState.PREPARING, ChangeState.HELD)
+                .ifPresent(transition -> requeue(index, transition.changeId()));
           }
         }
       }
@@ -288,7 +336,7 @@ public final class ClusterState {
   private void addHeldRehearsals(List<ChangeStatus.Rehearsal> added) {
     Stream<ChangeStatus.Rehearsal> retained =
         desired.transitions().stream()
-            .filter(transition -> findRunning(transition.epoch(), ChangeState.HELD).isPresent())
+            .filter(transition -> getChange(transition).state() == ChangeState.HELD)
             .flatMap(transition -> getHeldRehearsals(transition).stream());
     heldRehearsals = Stream.concat(retained, added.stream()).toList();
   }
@@ -393,37 +441,61 @@ public final class ClusterState {
     }
     changes.add(change, other -> overtaking.canOvertake(change, other));
     for (Transition transition : desired.transitions()) {
-      Change running = requireNonNull(changes.find(transition.changeId()));
-      if (!running.isCommitted()
-          && overtaking.canOvertake(change, running)
-          && getOrder().haveOverlap(change, running)) {
-        requeue(index, transition);
+      if (canRequeue(change, transition)
+          && getOrder().isOverlappedBy(getChange(transition), change)) {
+        requeue(index, transition.changeId());
       }
     }
   }
 
+  private boolean isOvertakenBy(Transition transition, String revertId) {
+    Change revert = changes.find(revertId);
+    return revert != null && revert.state() == ChangeState.QUEUED && canRequeue(revert, transition);
+  }
+
   /** A change that was committed keeps that decision. */
-  private void requeue(long index, Transition transition) {
-    Change change = requireNonNull(changes.find(transition.changeId()));
+  private void requeue(long index, String changeId) {
+    Change change = requireNonNull(changes.find(changeId));
     changes.update(
         Change.createQueued(change.submission(), change.request())
             .withState(ChangeState.QUEUED, change.decision()));
-    desired = desired.withRollback(index, transition);
+    desired = desired.withRollback(index, requireNonNull(desired.findTransition(changeId)));
   }
 
   private void prepare(long index, LogEntry.Prepare prepare) {
     Transition transition = prepare.transition();
     Change change = changes.find(transition.changeId());
-    if (change != null
-        && change.state() == ChangeState.QUEUED
-        && transition.epoch() == desired.lastEpoch() + 1
-        && getOrder().findBlocker(change) == null) {
-      changes.update(change.withPreparation(prepare));
-      desired =
-          desired
-              .withTransition(index, transition)
-              .withSavedStates(index, desired.savedStates().withPreparation(prepare, desired));
+    if (change == null || change.state() != ChangeState.QUEUED) {
+      return;
     }
+    boolean isValid =
+        transition.scope() == null
+            ? transition.epoch() == desired.lastEpoch() + 1 && !getOrder().isRegionLocked(change)
+            : isPlanValid(prepare.baseVersion()) && getOrder().findBlocker(change) == null;
+    if (isValid) {
+      planningVersion = index;
+      changes.update(change.withPreparation(prepare));
+      desired = desired.withTransition(index, prepare);
+    }
+  }
+
+  private void approve(String changeId, Origin origin) {
+    Change change = changes.find(changeId);
+    if (change != null && change.state() == ChangeState.HELD && mayCommit(change, origin)) {
+      changes.update(
+          isNextToCommit(requireNonNull(desired.findTransition(changeId)))
+              ? change.withCommit(origin, List.of())
+              : change.withState(ChangeState.PREPARING, origin));
+    }
+  }
+
+  private boolean isNextToCommit(Transition transition) {
+    return !transition.isDeferred() && findUncommittedPredecessor(transition).isEmpty();
+  }
+
+  private boolean mayCommit(Change change, Origin origin) {
+    return !administration.isFrozenFor(change)
+        && administration.isApprovedBy(change, origin.user());
   }
 
   private void abort(long index, LogEntry.Abort abort) {
@@ -442,8 +514,11 @@ public final class ClusterState {
         new Change.Result(abort.origin().unixUs(), new Epoch(0, 0), abort.reason(), null));
   }
 
-  private void finishApplied(long index, Change change, LogEntry.Apply apply) {
-    Transition transition = requireNonNull(desired.findTransition(change.getId()));
+  private void finishApplied(long index, Transition transition, LogEntry.Apply apply) {
+    Change change = getChange(transition);
+    if (transition.scope() == null || transition.scope().isRewiring()) {
+      planningVersion = index;
+    }
     Network network = requireNonNull(resolveNetwork(change, desired.deployment().network()));
     NetworkDiff diff = NetworkDiff.compute(desired.deployment().network(), network);
     administration.addStateReplacement(change, transition, apply.unixUs());
@@ -487,12 +562,15 @@ public final class ClusterState {
     artifacts.deleteUnused(this::collectUsedSha256s, changes.getLastSequence());
   }
 
-  /** Returns the change whose transition has {@code epoch}, if it is in one of {@code states}. */
-  private Optional<Change> findRunning(long epoch, ChangeState... states) {
+  private Optional<Transition> findTransition(long epoch) {
     return desired.transitions().stream()
         .filter(transition -> transition.epoch() == epoch)
-        .findFirst()
-        .map(transition -> changes.find(transition.changeId()))
-        .filter(change -> List.of(states).contains(change.state()));
+        .findFirst();
+  }
+
+  /** Returns the transition of {@code epoch}, if its change is in one of {@code states}. */
+  private Optional<Transition> findTransition(long epoch, ChangeState... states) {
+    return findTransition(epoch)
+        .filter(transition -> List.of(states).contains(getChange(transition).state()));
   }
 }

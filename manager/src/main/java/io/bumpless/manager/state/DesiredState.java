@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * The part of the replicated state that nodes follow.
  *
  * @param version index of the log entry that last changed it
- * @param transitions the changes in flight, by ascending epoch; no two share a region
+ * @param transitions the changes in flight, by ascending epoch; see {@link TransitionOrder}
  * @param lastEpoch the highest epoch number used, also by a change that was rolled back
  * @param nextId the lowest unused stream or group identifier
  * @param endedGroups the latest retired or rolled-back groups, oldest first
@@ -46,6 +47,29 @@ public record DesiredState(
       overlap = mergeTransition(overlap, transition, Epoch.NOT_ACTIVATED, deployment.network());
     }
     return overlap;
+  }
+
+  /** Like {@link #createOverlap}, as if {@code transition} were the only one. */
+  public Deployment createOverlapWith(Transition transition) {
+    return mergeTransition(
+        deployment,
+        TransitionOrder.rebase(transition, transition.epoch(), List.of(), deployment),
+        Epoch.NOT_ACTIVATED,
+        deployment.network());
+  }
+
+  /** Returns the unapplied transitions that the epoch of {@code transition} includes. */
+  public List<Transition> listPredecessors(Transition transition) {
+    return transitions.stream()
+        .filter(other -> TransitionOrder.isPredecessor(other, transition))
+        .toList();
+  }
+
+  /** Returns the transitions that cannot be committed before {@code transition}. */
+  public List<Transition> listSuccessors(Transition transition) {
+    return transitions.stream()
+        .filter(other -> !other.isDeferred() && TransitionOrder.isPredecessor(transition, other))
+        .toList();
   }
 
   public @Nullable Transition findTransition(String changeId) {
@@ -118,16 +142,29 @@ public record DesiredState(
         .withSavedStates(index, savedStates.withImages(maintain.savedImages()));
   }
 
-  DesiredState withTransition(long index, Transition newTransition) {
+  /** Adds a transition that was planned for the deployment alone, behind all numbered ones. */
+  DesiredState withTransition(long index, LogEntry.Prepare prepare) {
+    Transition transition = prepare.transition();
     return new DesiredState(
-        index,
-        deployment,
-        Stream.concat(transitions.stream(), Stream.of(newTransition)).toList(),
-        newTransition.epoch(),
-        newTransition.nextId(),
-        endedGroups,
-        drainedNodes,
-        savedStates);
+            version,
+            deployment,
+            transitions,
+            lastEpoch,
+            transition.nextId(),
+            endedGroups,
+            drainedNodes,
+            savedStates.withPreparation(prepare, this))
+        .withOrder(index, endedGroups, order -> order.append(transition));
+  }
+
+  /** Lets the successors of the uncommitted {@code transition} go first. */
+  DesiredState withDeferral(long index, Transition transition) {
+    return withOrder(index, endedGroups, order -> order.defer(transition));
+  }
+
+  /** Numbers the deferred {@code transition} again. */
+  DesiredState withResumption(long index, Transition transition) {
+    return withOrder(index, endedGroups, order -> order.resume(transition));
   }
 
   /**
@@ -157,20 +194,28 @@ public record DesiredState(
   /** Drops a transition that will never activate, which ends the groups that it added. */
   DesiredState withRollback(long index, Transition transition) {
     List<EndedGroup> ended = new ArrayList<>(endedGroups);
-    for (GroupPlan group : transition.groups()) {
+    for (GroupPlan group : transition.listEditedGroups()) {
       if (!deployment.groups().containsKey(group.groupId())) {
         ended.add(new EndedGroup(group.groupId(), group.gateways(), 0));
       }
     }
+    return withOrder(index, keepLatest(ended), order -> order.remove(transition));
+  }
+
+  private DesiredState withOrder(
+      long index, List<EndedGroup> ended, Consumer<TransitionOrder> edit) {
+    TransitionOrder order = new TransitionOrder(this);
+    edit.accept(order);
+    List<Transition> ordered = order.listTransitions();
     return new DesiredState(
         index,
         deployment,
-        listOthers(transition),
-        lastEpoch,
+        ordered,
+        order.getLastEpoch(),
         nextId,
-        keepLatest(ended),
+        ended,
         drainedNodes,
-        savedStates);
+        savedStates.withPendingEpochs(ordered));
   }
 
   DesiredState withDrained(long index, String node, boolean isDrained) {

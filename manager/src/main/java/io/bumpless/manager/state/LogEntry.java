@@ -54,7 +54,7 @@ public sealed interface LogEntry {
   record Submit(ChangeRequest request, Origin origin) implements LogEntry {}
 
   /**
-   * Queues the undoing of an applied change, ahead of the uncommitted ones of its regions.
+   * Queues the undoing of an applied change, ahead of the uncommitted ones that it overlaps.
    *
    * @param logVersion the log format whose rules the revert follows, also in a replay; 0 before
    *     format 3
@@ -75,13 +75,31 @@ public sealed interface LogEntry {
    * Starts to prepare a queued change that waits for no other.
    *
    * @param originsByStream the new components that start from a saved state
+   * @param baseVersion that of the desired state for which it was planned. It is void if another
+   *     change has started since, or a rewiring one has been applied
    */
   record Prepare(
       Transition transition,
       SortedMap<Integer, SavedStates.Image> originsByStream,
       SavedStates.@Nullable RestorePoint restorePoint,
-      @Since(3) List<String> warnings)
+      @Since(3) List<String> warnings,
+      @Since(4) long baseVersion)
       implements LogEntry {}
+
+  /** Lets the changes behind the uncommitted one of {@code epoch} overtake it. */
+  @Since(4)
+  record Defer(long epoch) implements LogEntry {}
+
+  /** Puts the deferred change of {@code epoch} behind the others again, for its rehearsal. */
+  @Since(4)
+  record Resume(long epoch) implements LogEntry {}
+
+  /**
+   * An operator's commit of a held change. If that is deferred, the managers commit it once they
+   * have rehearsed it again.
+   */
+  @Since(4)
+  record Approve(String changeId, Origin origin) implements LogEntry {}
 
   /** Leaves the prepared change of {@code epoch} to an operator's decision. */
   record Hold(long epoch, List<ChangeStatus.Rehearsal> rehearsals) implements LogEntry {}
@@ -232,9 +250,14 @@ public sealed interface LogEntry {
   @Since(4)
   record AddArtifact(String sha256, int sizeBytes) implements LogEntry {}
 
-  /** Queues the change of {@code epoch} again, if its transition can no longer activate. */
+  /**
+   * Queues the change of {@code epoch} again.
+   *
+   * @param revertId a revert that must overtake it, or empty if its transition can no longer
+   *     activate
+   */
   @Since(3)
-  record Requeue(long epoch) implements LogEntry {}
+  record Requeue(long epoch, @Since(4) String revertId) implements LogEntry {}
 
   /**
    * One of {@code count} parts of the stored form of a large entry. The last to arrive applies it.

@@ -42,7 +42,7 @@ record Overtaking(ChangeQueue changes, AdministrationLog administration) {
       if (request != null
           && queued.submission().sequence() < revert.submission().sequence()
           && queued.state() == ChangeState.QUEUED
-          && order.haveOverlap(revert, queued)) {
+          && order.isOverlappedBy(queued, revert)) {
         changes.update(Change.createQueued(queued.submission(), update.apply(request)));
       }
     }

@@ -13,8 +13,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,12 +72,11 @@ public record Region(List<GroupPlan> groups, List<DeployedComponent> components)
             .toList());
   }
 
-  /** Returns the groups whose newest revision is that of {@code epoch}. */
-  public List<Integer> findGroupIds(long epoch) {
-    return groups.stream()
-        .filter(group -> group.revisions().getLast().epoch().number() == epoch)
-        .map(GroupPlan::groupId)
-        .toList();
+  /** Returns those of its groups that {@code transition} switches. */
+  public List<Integer> findGroupIds(Transition transition) {
+    Set<Integer> scopeIds =
+        transition.groups().stream().map(GroupPlan::groupId).collect(Collectors.toSet());
+    return groups.stream().map(GroupPlan::groupId).filter(scopeIds::contains).toList();
   }
 
   public long getCutTick() {

@@ -54,4 +54,9 @@ public interface RevertRules {
   default boolean isGuarded() {
     return true;
   }
+
+  /** Returns true if the revert overtakes every change of its regions, whatever that edits. */
+  default boolean locksRegions() {
+    return false;
+  }
 }

@@ -1,5 +1,7 @@
 package io.bumpless.manager.state;
 
+import static java.util.Objects.requireNonNull;
+
 import io.bumpless.model.Since;
 import io.bumpless.protocol.SavedStateId;
 import io.bumpless.protocol.api.RestoreRequest;
@@ -111,6 +113,18 @@ public record SavedStates(
       SortedMap<String, Image> imagesByComponent,
       @Since(2) boolean isRequired,
       @Since(3) String rolloutId) {
+    private RestorePoint withEpoch(long epoch) {
+      UnaryOperator<Image> rename =
+          image ->
+              new Image(
+                  SavedStateId.ofRestorePoint(image.id().getComponentStreamId(), epoch),
+                  image.sizeBytes(),
+                  image.holders(),
+                  image.digest());
+      return new RestorePoint(
+          changeId, mapImages(imagesByComponent, rename), isRequired, rolloutId);
+    }
+
     /** Restore points with one key count as one towards the limit. */
     private List<String> getRetentionKey() {
       return List.of(rolloutId, rolloutId.isEmpty() ? changeId : "");
@@ -206,6 +220,18 @@ public record SavedStates(
         Stream.concat(pending, Stream.ofNullable(prepare.restorePoint())).toList(),
         origins,
         restore);
+  }
+
+  /** Names the images of each pending restore point after the present epoch of its transition. */
+  SavedStates withPendingEpochs(List<Transition> transitions) {
+    Map<String, Long> epochsByChange =
+        transitions.stream().collect(Collectors.toMap(Transition::changeId, Transition::epoch));
+    List<RestorePoint> pending =
+        pendingRestorePoints.stream()
+            .filter(point -> epochsByChange.containsKey(point.changeId()))
+            .map(point -> point.withEpoch(requireNonNull(epochsByChange.get(point.changeId()))))
+            .toList();
+    return new SavedStates(imports, restorePoints, pending, originsByStream, restore);
   }
 
   /**

@@ -4,17 +4,15 @@ import io.bumpless.model.ComponentProfile;
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Since;
 import io.bumpless.model.Timing;
+import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.GatewayAssignment;
 import io.bumpless.protocol.WorkerAssignment;
 import io.bumpless.protocol.api.ChangeStatus;
 import io.bumpless.protocol.codec.Removed;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeSet;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param timeoutUs the time allowed for preparation
  * @param baseEpoch the epoch that ran when the change was planned
  * @param regionNames the regions of the scope
+ * @param preparedEpoch its first number; see {@link TransitionOrder}
+ * @param scope null if an earlier release planned it, and so locked its regions
  */
 public record Transition(
     String changeId,
@@ -37,7 +37,22 @@ public record Transition(
     int nextId,
     @Removed(lastVersion = 3) long timeoutUs,
     @Since(2) long baseEpoch,
-    @Since(2) List<String> regionNames) {
+    @Since(2) List<String> regionNames,
+    @Since(4) long preparedEpoch,
+    @Since(4) @Nullable Scope scope) {
+
+  /**
+   * What stays when the transition is rebased onto others, unlike {@link #groups}.
+   *
+   * @param groupIds those of its regions, including any that an earlier transition adds or removes
+   * @param editedGroupIds those that it adds or alters. All others only advance their epoch
+   * @param isRewiring true if it alters a group, or the streams that a component reads
+   */
+  public record Scope(List<Integer> groupIds, List<Integer> editedGroupIds, boolean isRewiring) {}
+
+  public Transition {
+    preparedEpoch = preparedEpoch == 0 ? epoch : preparedEpoch;
+  }
 
   /**
    * A component that is added, changed, moved or removed. A move alone has no {@code revision}, and
@@ -57,23 +72,81 @@ public record Transition(
     public boolean isRemoval() {
       return revision != null && revision.definition() == null;
     }
+
+    /**
+     * Returns true if the component is added or removed, or reads other streams than it does now.
+     */
+    public boolean isRewiring(Deployment deployment) {
+      DeployedComponent running = deployment.components().get(streamId);
+      return revision != null
+          && (running == null
+              || !running.revisions().getLast().inputStreamIds().equals(revision.inputStreamIds()));
+    }
+
+    private Edit withEpoch(long epoch) {
+      return revision == null
+          ? this
+          : new Edit(
+              streamId,
+              spec,
+              profile,
+              targets,
+              revision.withEpoch(epoch),
+              isRewiredOnly,
+              plannedFinishUs);
+    }
   }
 
-  /** Returns the components that are edited or rehearsed. */
-  public Set<Integer> collectStreamIds() {
-    Set<Integer> streamIds = new HashSet<>(rehearsedStreamIds);
-    edits.forEach(edit -> streamIds.add(edit.streamId()));
-    return streamIds;
+  /** Returns true while it only loads its code and states, and lets all others go first. */
+  public boolean isDeferred() {
+    return Epoch.isProvisional(epoch);
   }
 
-  /** Returns those of {@code rehearsals} whose component is edited or rehearsed. */
-  List<ChangeStatus.Rehearsal> selectRehearsals(
-      List<ChangeStatus.Rehearsal> rehearsals, Deployment deployment) {
+  /** Returns true if the two switch a common group, so that their epochs must activate in order. */
+  public boolean sharesGroupWith(Transition other) {
+    return !Collections.disjoint(Set.copyOf(listScopeGroupIds()), other.listScopeGroupIds());
+  }
+
+  /** Returns the groups that it adds or alters. */
+  public List<GatewayAssignment.GroupPlan> listEditedGroups() {
+    return scope == null
+        ? groups
+        : groups.stream()
+            .filter(group -> scope.editedGroupIds().contains(group.groupId()))
+            .toList();
+  }
+
+  /** Returns this under the number {@code newEpoch}. Each of {@code newGroups} has one revision. */
+  Transition rebase(
+      long newEpoch,
+      Scope newScope,
+      List<GatewayAssignment.GroupPlan> newGroups,
+      List<Integer> newRehearsedIds) {
+    return new Transition(
+        changeId,
+        newEpoch,
+        timing,
+        newEpoch == epoch ? edits : edits.stream().map(edit -> edit.withEpoch(newEpoch)).toList(),
+        newGroups,
+        newRehearsedIds,
+        nextId,
+        timeoutUs,
+        baseEpoch,
+        regionNames,
+        preparedEpoch,
+        newScope);
+  }
+
+  private List<Integer> listScopeGroupIds() {
+    return scope != null
+        ? scope.groupIds()
+        : groups.stream().map(GatewayAssignment.GroupPlan::groupId).toList();
+  }
+
+  /** Returns those of {@code rehearsals} whose component is edited. */
+  public List<ChangeStatus.Rehearsal> selectRehearsals(List<ChangeStatus.Rehearsal> rehearsals) {
     Set<String> names = new HashSet<>();
     edits.forEach(edit -> names.add(edit.spec().name()));
-    rehearsedStreamIds.stream()
-        .flatMap(streamId -> Stream.ofNullable(deployment.components().get(streamId)))
-        .forEach(component -> names.add(component.spec().name()));
     return rehearsals.stream().filter(rehearsal -> names.contains(rehearsal.component())).toList();
   }
 
@@ -83,26 +156,5 @@ public record Transition(
         .flatMap(group -> group.revisions().getFirst().substations().stream())
         .map(GatewayAssignment.SubstationPlan::name)
         .toList();
-  }
-
-  /** Returns the rehearsed components of one region from which no path leads to an edited one. */
-  public List<Integer> findDownstreamIds(Deployment overlap, Set<Integer> regionStreamIds) {
-    Set<Integer> downstreamIds = new TreeSet<>();
-    rehearsedStreamIds.stream().filter(regionStreamIds::contains).forEach(downstreamIds::add);
-    Deque<Integer> frontier = new ArrayDeque<>();
-    for (Edit edit : edits) {
-      if (edit.revision() != null
-          && !edit.isRewiredOnly()
-          && regionStreamIds.contains(edit.streamId())) {
-        frontier.add(edit.streamId());
-      }
-    }
-    while (!frontier.isEmpty()) {
-      int streamId = frontier.pop();
-      if (downstreamIds.remove(streamId)) {
-        frontier.addAll(overlap.getComponent(streamId).revisions().getLast().inputStreamIds());
-      }
-    }
-    return List.copyOf(downstreamIds);
   }
 }

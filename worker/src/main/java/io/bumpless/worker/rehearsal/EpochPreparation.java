@@ -146,7 +146,7 @@ final class EpochPreparation {
   /** Nothing waits for the delayed check of a replica that does not run. */
   private boolean isSkipped(RehearsalTask task) {
     Replica replica = replicas.findReplica(task.streamId());
-    return replica != null && !ReplicaRehearsal.isReady(task, replica);
+    return replica != null && !ReplicaRehearsal.isCheckable(task, replica);
   }
 
   private RehearsalExchange getExchange(RehearsalPass pass) {

@@ -1,5 +1,6 @@
 package io.bumpless.worker.rehearsal;
 
+import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.WorkerAssignment;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -10,6 +11,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntArrayList;
@@ -48,6 +50,11 @@ public final class PreparationPlan {
   public static Map<Long, PreparationPlan> createAll(
       WorkerAssignment assignment, String worker, Map<Long, PreparationPlan> previous) {
     Map<Long, PreparationPlan> plans = new TreeMap<>();
+    Set<Long> pendingEpochs =
+        assignment.epochs().stream()
+            .filter(epoch -> epoch.activationTick() == Epoch.NOT_ACTIVATED)
+            .map(Epoch::number)
+            .collect(Collectors.toSet());
     for (WorkerAssignment.RegionPlan region : assignment.regions()) {
       if (region.preparations().isEmpty() && region.delayedChecks().isEmpty()) {
         continue;
@@ -59,14 +66,15 @@ public final class PreparationPlan {
       for (WorkerAssignment.Preparation preparation : region.preparations()) {
         plans
             .computeIfAbsent(preparation.epoch(), PreparationPlan::new)
-            .addComponents(region.regionId(), preparation, components.values());
+            .addComponents(region.regionId(), preparation, components.values(), pendingEpochs);
       }
       for (WorkerAssignment.DelayedCheck check : region.delayedChecks()) {
         WorkerAssignment.ComponentPlan component = components.get(check.streamId());
-        if (component != null && component.revisions().getLast().definition() != null) {
+        if (component != null) {
           plans
               .computeIfAbsent(check.epoch(), PreparationPlan::new)
-              .addDelayedCheck(region.regionId(), check, component.revisions().getLast());
+              .addDelayedCheck(
+                  region.regionId(), check, findRevision(component, check.revisionEpoch()));
         }
       }
     }
@@ -74,10 +82,14 @@ public final class PreparationPlan {
     return plans;
   }
 
+  /**
+   * The edits of earlier {@code pendingEpochs} do not run yet, so they are rehearsed like its own.
+   */
   private void addComponents(
       int regionId,
       WorkerAssignment.Preparation preparation,
-      Collection<WorkerAssignment.ComponentPlan> components) {
+      Collection<WorkerAssignment.ComponentPlan> components,
+      Set<Long> pendingEpochs) {
     Set<Integer> producerIds = Set.copyOf(preparation.rehearsedStreamIds());
     Set<Integer> downstreamIds = Set.copyOf(preparation.downstreamIds());
     for (WorkerAssignment.ComponentPlan component : components) {
@@ -89,9 +101,12 @@ public final class PreparationPlan {
       if (!producerIds.contains(streamId) || revision.definition() == null) {
         continue;
       }
-      WorkerAssignment.Revision running = findRevision(component, epoch - 1);
+      boolean isPending = pendingEpochs.contains(revision.epoch());
+      WorkerAssignment.Revision running =
+          isPending ? findRevision(component, revision.epoch() - 1) : revision;
       RehearsalTask.Kind kind =
-          running.epoch() >= epoch || !Objects.equals(running.definition(), revision.definition())
+          (isPending && running.epoch() == revision.epoch())
+                  || !Objects.equals(running.definition(), revision.definition())
               ? RehearsalTask.Kind.EDITED
               : downstreamIds.contains(streamId)
                   ? RehearsalTask.Kind.DOWNSTREAM

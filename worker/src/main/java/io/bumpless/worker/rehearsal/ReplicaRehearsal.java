@@ -97,10 +97,19 @@ final class ReplicaRehearsal {
                   && current.getEpoch()
                       < replica.getRevisions().getByEpoch(task.epoch() - 1).getEpoch());
       case DELAYED ->
-          replica.getReplicaState() == ReplicaState.LIVE
-              && replica.getNextTick() != Replica.UNKNOWN_TICK
-              && revision.equals(current);
+          isCheckable(task, replica) && (revision.equals(current) || canStep(replica, revision));
     };
+  }
+
+  /** Returns true if {@code replica} runs the revision of a delayed check, or is about to. */
+  static boolean isCheckable(RehearsalTask task, Replica replica) {
+    ReplicaRevision revision = replica.getRevisions().getByEpoch(task.revisionEpoch());
+    ReplicaRevision current = replica.getRevisions().getCurrent();
+    return replica.getReplicaState() == ReplicaState.LIVE
+        && replica.getNextTick() != Replica.UNKNOWN_TICK
+        && current != null
+        && (revision.equals(current)
+            || (current.getEpoch() < revision.getEpoch() && revision.getFailure() == null));
   }
 
   long getWcetUs() {

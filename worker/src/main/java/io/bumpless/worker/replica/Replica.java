@@ -80,7 +80,8 @@ public final class Replica {
    */
   public boolean applyPlan(WorkerAssignment.ComponentPlan newPlan, Runnable newOnChange) {
     boolean isFirstRevisionKept =
-        newPlan.revisions().getFirst().epoch() == plan.revisions().getFirst().epoch();
+        newPlan.revisions().getFirst().preparedEpoch()
+            == plan.revisions().getFirst().preparedEpoch();
     plan = newPlan;
     history.discardUpTo(newPlan.cutTick());
     onChange = newOnChange;

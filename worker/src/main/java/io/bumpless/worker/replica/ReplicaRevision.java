@@ -22,7 +22,7 @@ public final class ReplicaRevision {
   private record Loaded(Instance instance, long identity) {}
 
   private final Replica replica;
-  private final WorkerAssignment.Revision plan;
+  private WorkerAssignment.Revision plan;
   private @Nullable Loaded loaded;
   private @Nullable String failure;
   private @Nullable String loadFailure;
@@ -92,6 +92,13 @@ public final class ReplicaRevision {
   /** Returns the instance that replaces unloadable code once all its steps are failed, or null. */
   public @Nullable Instance getPlaceholder() {
     return loadFailure == null ? null : getInstance();
+  }
+
+  /** Returns false unless {@code newPlan} is this revision, perhaps under another epoch number. */
+  boolean adoptPlan(WorkerAssignment.Revision newPlan) {
+    boolean isSame = newPlan.preparedEpoch() == plan.preparedEpoch();
+    plan = isSame ? newPlan : plan;
+    return isSame;
   }
 
   /** Loads the code off the event loop, unless that has begun. */

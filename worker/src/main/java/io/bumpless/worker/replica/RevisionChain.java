@@ -97,11 +97,13 @@ public final class RevisionChain {
   boolean applyPlans(List<WorkerAssignment.Revision> plans) {
     List<ReplicaRevision> planned = new ArrayList<>(plans.size());
     for (WorkerAssignment.Revision plan : plans) {
-      ReplicaRevision known = revisions.isEmpty() ? null : getByEpoch(plan.epoch());
+      // Only the newest revision can be uncommitted, and so get another number.
+      ReplicaRevision known =
+          revisions.isEmpty()
+              ? null
+              : getNewest().adoptPlan(plan) ? getNewest() : getByEpoch(plan.epoch());
       planned.add(
-          known != null && known.getEpoch() == plan.epoch()
-              ? known
-              : new ReplicaRevision(replica, plan));
+          known != null && known.adoptPlan(plan) ? known : new ReplicaRevision(replica, plan));
     }
     if (!revisions.isEmpty() && !revisions.contains(planned.getLast())) {
       revisions.forEach(ReplicaRevision::retryFailedLoad);
