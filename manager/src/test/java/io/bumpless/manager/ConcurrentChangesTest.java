@@ -139,15 +139,15 @@ class ConcurrentChangesTest {
   }
 
   @Test
-  void componentNamedAfterAnotherRegionsGroupLocksItsOwnRegion() {
+  void componentNamedAfterAnotherRegionsGroupLocksItsOwnNeighbors() {
     String name = "group group-sub-1";
     cluster.network.addComponent(name, "sub-0");
     cluster.applyChange("addition");
     holdEdit("held", network -> network.getComponent("filter-0").version = "2");
 
-    cluster.submitEdit("consumer", false, network -> network.addComponent("monitor", name));
+    cluster.submitNextEdit("sibling", false, network -> network.getComponent(name).version = "2");
 
-    assertThat(cluster.getChange("consumer").reason()).isEqualTo("change held must finish first");
+    assertThat(cluster.getChange("sibling").reason()).isEqualTo("change held must finish first");
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.bumpless.manager;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bumpless.manager.state.ClusterState;
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.DesiredState;
 import io.bumpless.manager.state.Transition;
@@ -41,7 +42,7 @@ class RandomRevertsTest {
 
   @ParameterizedTest
   @MethodSource("listSeeds")
-  void everyChangeEndsAndNoTwoShareAGroup(long seed) {
+  void everyChangeEndsAndCommitsFollowTheEpochs(long seed) {
     RandomGenerator random = new SplittableRandom(seed);
     cluster.awaitResult(
         cluster
@@ -56,12 +57,7 @@ class RandomRevertsTest {
         default -> submitEdit(random);
       }
       cluster.simulation.runFor(Duration.ofMillis(random.nextInt(1200)));
-      DesiredState desired = cluster.log.readState().desired();
-      assertThat(desired.transitions())
-          .noneMatch(desired::isSuperseded)
-          .flatExtracting(Transition::groups)
-          .extracting(GatewayAssignment.GroupPlan::groupId)
-          .doesNotHaveDuplicates();
+      checkTransitions(new ClusterState(cluster.log.readState()));
     }
     for (int index = 0;
         index < REQUEST_COUNT
@@ -80,6 +76,22 @@ class RandomRevertsTest {
     assertThat(cluster.getDeployment().listRunningComponents())
         .extracting(DeployedComponent::spec)
         .containsExactlyInAnyOrderElementsOf(cluster.getDeployment().network().components());
+  }
+
+  private static void checkTransitions(ClusterState state) {
+    DesiredState desired = state.getDesired();
+    assertThat(desired.transitions())
+        .noneMatch(desired::isSuperseded)
+        .flatExtracting(Transition::listEditedGroups)
+        .extracting(GatewayAssignment.GroupPlan::groupId)
+        .doesNotHaveDuplicates();
+    assertThat(desired.transitions())
+        .flatExtracting(Transition::edits)
+        .extracting(Transition.Edit::streamId)
+        .doesNotHaveDuplicates();
+    assertThat(state.getCommittedTransitions())
+        .noneMatch(Transition::isDeferred)
+        .allSatisfy(each -> assertThat(state.findUncommittedPredecessor(each)).isEmpty());
   }
 
   private void submitEdit(RandomGenerator random) {

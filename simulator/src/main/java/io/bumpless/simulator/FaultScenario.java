@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Random changes of a random network, under faults. Then the faults end, the cluster must make
@@ -33,6 +34,10 @@ final class FaultScenario {
   private final SimulatedOperator operator;
   private final RandomGenerator random;
   private final NetworkGenerator generator;
+
+  /** In every third seed, the network is one connected grid, and changes are streams of edits. */
+  private final @Nullable GridEditor grid;
+
   private final FaultInjector faults;
   private final SavedStateMonitor savedStates = new SavedStateMonitor();
   private Set<String> componentNames = Set.of();
@@ -45,6 +50,11 @@ final class FaultScenario {
     generator =
         new NetworkGenerator(
             testbed.simulation.splitRandom(), testbed.getNames(NodeRole.WORKER), minReplicas);
+    grid =
+        testbed.simulation.getSeed() % 3 == 0
+            ? new GridEditor(
+                testbed.simulation.splitRandom(), testbed.getNames(NodeRole.WORKER), minReplicas)
+            : null;
     faults = new FaultInjector(testbed.simulation, testbed.cluster, testbed.log);
     testbed.simulation.getNetwork().addFilter(savedStates);
   }
@@ -155,7 +165,7 @@ final class FaultScenario {
         faults.copyDisks();
       }
       if (operator.isIdle() && random.nextInt(10) == 0) {
-        operator.submitChange(generator, true);
+        submitBatch();
       }
       if (random.nextInt(MEAN_DRAIN_INTERVAL_ROUNDS) == 0) {
         drainNextGateway();
@@ -210,8 +220,25 @@ final class FaultScenario {
     }
   }
 
+  private void submitBatch() {
+    if (grid == null) {
+      operator.submitChange(generator, true);
+    } else {
+      operator.submitEdits(grid);
+    }
+  }
+
   private void applyValidChange() {
-    operator.submitChange(generator, false);
+    List<SimulatedOperator.Activation> activations = operator.getActivations();
+    if (grid == null) {
+      operator.submitChange(generator, false);
+    } else {
+      operator.submitNetwork(
+          activations.isEmpty()
+              ? grid.createGrid(testbed.feed.getTiming())
+              : grid.upgradeMany(activations.getLast().network()),
+          false);
+    }
     operator.awaitActivation();
   }
 }

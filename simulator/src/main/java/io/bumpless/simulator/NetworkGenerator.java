@@ -153,7 +153,15 @@ final class NetworkGenerator {
       List<String> inputs,
       List<String> delayedInputs,
       SortedMap<String, String> params) {
-    String version = Integer.toString(random.nextInt(1000));
+    return createProbe(name, Integer.toString(random.nextInt(1000)), inputs, delayedInputs, params);
+  }
+
+  static ComponentDefinition createProbe(
+      String name,
+      String version,
+      List<String> inputs,
+      List<String> delayedInputs,
+      SortedMap<String, String> params) {
     return new ComponentDefinition(
         name,
         "probe",

@@ -7,6 +7,7 @@ import io.bumpless.model.plan.NetworkMerge;
 import io.bumpless.protocol.api.ChangeRequest;
 import io.bumpless.protocol.api.ChangeState;
 import io.bumpless.protocol.api.ChangeStatus;
+import io.bumpless.protocol.api.RevertRequest;
 import io.bumpless.protocol.api.RolloutRequest;
 import io.bumpless.protocol.api.RolloutState;
 import io.bumpless.protocol.api.RolloutStatus;
@@ -26,12 +27,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Submits batches of random changes, and checks what managers say about them (P3, P5). A batch is
- * one whole network, several concurrent edits of one base, or a rollout.
+ * one whole network, several concurrent edits of one base, perhaps with a revert, or a rollout.
  */
 final class SimulatedOperator {
   static final String USER = "operator";
   private static final double DEFECT_PROBABILITY = 0.15;
   private static final long MAX_HOLD_NS = 3_000_000_000L;
+  private static final int MAX_STREAM_LENGTH = 12;
+  private static final long MAX_STREAM_GAP_NS = 300_000_000;
 
   /** No applied version is defective, so a revert that a fault triggers shows as wrong commands. */
   private static final long AUTO_REVERT_MS = 60_000;
@@ -57,6 +60,12 @@ final class SimulatedOperator {
   private String lastBatchDescription = "";
   private int changeCount;
 
+  /** The submissions of the current batch that are still to come. */
+  private int scheduledCount;
+
+  /** The edits of the last applied change. */
+  private @Nullable NetworkDiff lastEdits;
+
   SimulatedOperator(
       Simulation simulation, SimulatedCluster cluster, SubstationFeed feed, RunLog log) {
     this.simulation = simulation;
@@ -74,7 +83,7 @@ final class SimulatedOperator {
   }
 
   boolean isIdle() {
-    return trackersById.isEmpty() && rollout == null;
+    return trackersById.isEmpty() && rollout == null && scheduledCount == 0;
   }
 
   /** Returns the last known states of the current batch. */
@@ -98,6 +107,47 @@ final class SimulatedOperator {
     } else {
       boolean hasDefect = mayBeDefective && random.nextDouble() < DEFECT_PROBABILITY;
       submitNetwork(hasDefect ? generator.addDefect(valid) : valid, hasDefect);
+    }
+  }
+
+  /** Submits a stream of small edits of the running network, or a rollout. */
+  void submitEdits(GridEditor editor) {
+    if (random.nextInt(8) == 0) {
+      startRollout(editor.upgradeMany(running));
+      return;
+    }
+    List<Network> networks = new ArrayList<>();
+    List<Runnable> submissions = new ArrayList<>();
+    Set<String> editedNames = new HashSet<>();
+    for (int count = random.nextInt(2, MAX_STREAM_LENGTH + 1); count > 0; count--) {
+      boolean hasDefect = random.nextDouble() < DEFECT_PROBABILITY;
+      Network network = hasDefect ? editor.addDefect(running) : editor.editNetwork(running);
+      ChangeRequest request = createRequest(network, random.nextInt(5) == 0).withBase(running);
+      networks.add(network);
+      editedNames.addAll(NetworkDiff.compute(running, network).collectNames());
+      submissions.add(() -> submitRequest(request, hasDefect));
+    }
+    // A revert rewrites the edits that it overtakes, so the expected network is known only without.
+    if (activations.size() > 1
+        && lastEdits != null
+        && Collections.disjoint(editedNames, lastEdits.collectNames())) {
+      Network reverted = lastEdits.revertIn(running);
+      ChangeRequest request = createRequest(reverted, false).withBase(running);
+      networks.add(reverted);
+      submissions.add(random.nextInt(submissions.size()), () -> submitRevert(request));
+    }
+    stopFeedsRemovedBy(networks);
+    long maxGapNs = random.nextLong(1, MAX_STREAM_GAP_NS);
+    long delayNs = 0;
+    for (Runnable submission : submissions) {
+      scheduledCount++;
+      simulation.schedule(
+          delayNs,
+          () -> {
+            scheduledCount--;
+            submission.run();
+          });
+      delayNs += random.nextLong(maxGapNs);
     }
   }
 
@@ -151,6 +201,9 @@ final class SimulatedOperator {
               && (hasDefect || isCancelled || simulation.getNowNs() < decisionNs)) {
             throw new AssertionError("a defective or held change was committed: " + status);
           }
+          if (!hasDefect && status.reason().contains("injected fault")) {
+            throw new AssertionError("another change's defect has ended this one: " + status);
+          }
           if (status.state() == ChangeState.HELD && simulation.getNowNs() >= decisionNs) {
             tracker.setRequest(
                 service ->
@@ -161,6 +214,18 @@ final class SimulatedOperator {
           }
           handleStatus(request, status);
         });
+  }
+
+  /** Reverts the last applied change, which must have the effect of {@code request}. */
+  private void submitRevert(ChangeRequest request) {
+    RevertRequest revert =
+        new RevertRequest(request.id(), activations.getLast().status().id(), false, "");
+    log.addEvent(request.id() + " reverts " + revert.revertedId());
+    ChangeTracker tracker =
+        new ChangeTracker(simulation, cluster, log, service -> service.revertChange(USER, revert));
+    trackersById.put(request.id(), tracker);
+    coverage.addChange(request.id());
+    tracker.startPolling(status -> handleStatus(request, status));
   }
 
   private void startRollout(Network network) {
@@ -228,11 +293,17 @@ final class SimulatedOperator {
   }
 
   private void finishBatchIfEnded() {
-    if (rollout != null || !trackersById.values().stream().allMatch(ChangeTracker::hasEnded)) {
+    if (rollout != null
+        || scheduledCount > 0
+        || !trackersById.values().stream().allMatch(ChangeTracker::hasEnded)) {
       return;
     }
     int batchStartIndex = activations.size();
-    appliedInBatch.sort(Comparator.comparingLong(change -> change.status().activationTick()));
+    appliedInBatch.sort(
+        Comparator.comparing(
+            AppliedChange::status,
+            Comparator.comparingLong(ChangeStatus::activationTick)
+                .thenComparingLong(ChangeStatus::epoch)));
     appliedInBatch.forEach(change -> addActivation(change, batchStartIndex));
     conflictingInBatch.forEach(request -> checkConflictExists(request, batchStartIndex));
     conflictingInBatch.clear();
@@ -251,23 +322,40 @@ final class SimulatedOperator {
     ChangeStatus status = change.status();
     for (int index = 0; index < activations.size(); index++) {
       ChangeStatus earlier = activations.get(index).status();
-      if (status.sequence() <= earlier.sequence()
+      boolean isOvertaken =
+          status.sequence() <= earlier.sequence() && earlier.revertedId().isEmpty();
+      if (isOvertaken
           || status.epoch() <= earlier.epoch()
           || status.activationTick() <= earlier.activationTick()) {
+        boolean sharesSubstation =
+            !Collections.disjoint(status.substations(), earlier.substations());
         if (index < batchStartIndex
             || status.epoch() == earlier.epoch()
-            || !Collections.disjoint(status.substations(), earlier.substations())) {
+            || (status.epoch() < earlier.epoch() && sharesSubstation)
+            || !wereIndependent(change, index, batchStartIndex)) {
           throw new AssertionError("P3: " + status + " does not follow " + earlier);
         }
-        log.incrementCounter("change activated out of submission order");
+        log.incrementCounter(
+            "change activated "
+                + (isOvertaken ? "out of submission order" : "at one tick with another")
+                + (sharesSubstation ? " in one region" : ""));
       }
     }
     ChangeRequest request = change.request();
     if (hasConflict(request, running)) {
       throw new AssertionError("a conflicting change was applied: " + status);
     }
+    lastEdits = NetworkDiff.compute(running, request.applyTo(running));
     running = request.applyTo(running);
     activations.add(new Activation(running, status));
+  }
+
+  /** Judges by the network that ran when the activation at {@code index} of this batch began. */
+  private boolean wereIndependent(AppliedChange change, int index, int batchStartIndex) {
+    return OvertakingRule.areIndependent(
+        appliedInBatch.get(index - batchStartIndex).request(),
+        change.request(),
+        activations.get(index - 1).network());
   }
 
   private void checkConflictExists(ChangeRequest refused, int batchStartIndex) {

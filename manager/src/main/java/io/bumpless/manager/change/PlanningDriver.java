@@ -189,16 +189,16 @@ final class PlanningDriver extends ChangeDriver {
       return; // A revert overtook the change, or an operator cancelled it.
     }
 
+    PlanReview review = new PlanReview(context.getState(), change);
+    List<String> refusals = plan.transition() == null ? List.of() : review.listRefusals(plan);
+    if (!refusals.isEmpty()) {
+      refuse(refusals);
+      return;
+    }
     if (waitsForOtherChange(plan)) {
       return;
     }
     if (plan.transition() != null) {
-      PlanReview review = new PlanReview(context.getState(), change);
-      List<String> refusals = review.listRefusals(plan);
-      if (!refusals.isEmpty()) {
-        refuse(refusals);
-        return;
-      }
       Optional<String> waitReason =
           RegionConnections.describeSpreadDispute(
               context.getState().getDesired(), plan.transition());

@@ -253,19 +253,13 @@ public final class ClusterState {
               .map(this::getChange)
               .filter(change -> mayCommit(change, origin))
               .ifPresent(change -> changes.update(change.withCommit(origin, warnings)));
-<<<<<<< HEAD
       case LogEntry.Apply batch -> {
         for (LogEntry.Apply apply : batch.splitByEpoch()) {
-          findRunning(apply.epoch().number(), ChangeState.COMMITTED)
-              .ifPresent(change -> finishApplied(index, change, apply));
-        }
-      }
-=======
-      case LogEntry.Apply apply ->
           findTransition(apply.epoch().number(), ChangeState.COMMITTED)
               .filter(transition -> desired.listPredecessors(transition).isEmpty())
               .ifPresent(transition -> finishApplied(index, transition, apply));
->>>>>>> 19b2bf3f (Run independent changes of one region concurrently)
+        }
+      }
       case LogEntry.Abort abort -> abort(index, abort);
       case LogEntry.Maintain maintain -> {
         if (maintain.baseVersion()

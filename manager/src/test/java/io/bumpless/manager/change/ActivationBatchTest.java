@@ -64,6 +64,8 @@ class ActivationBatchTest {
         0,
         0,
         0,
-        List.of());
+        List.of(),
+        0,
+        null);
   }
 }
