@@ -1,5 +1,9 @@
 package io.bumpless.rig.verify;
 
+import java.util.function.BiConsumer;
+import java.util.HashSet;
+import org.jspecify.annotations.Nullable;
+
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
@@ -41,19 +45,39 @@ record BaseEdits(Network base, Network edited) {
                 .values()));
   }
 
-  /** Returns true if both change only entries, and of different {@code regions}. */
-  boolean isIndependentOf(BaseEdits other, Regions regions) {
-    return base.timing().equals(edited.timing())
-        && other.base.timing().equals(other.edited.timing())
-        && Collections.disjoint(findRegions(regions), other.findRegions(regions));
-  }
-
-  private Set<String> findRegions(Regions regions) {
-    return Stream.concat(
-            findEditedKeys(indexSubstations(base), indexSubstations(edited)),
-            findEditedKeys(indexComponents(base), indexComponents(edited)))
-        .map(regions::getKey)
-        .collect(Collectors.toSet());
+  /**
+   * Returns the edited entries and their neighbors, or null if the timing is edited.
+   *
+   * @param networks those whose inputs, commands and groups make two entries neighbors
+   */
+  @Nullable Set<String> findScope(List<Network> networks) {
+    if (!base.timing().equals(edited.timing())) {
+      return null;
+    }
+    Set<String> editedNames =
+        Stream.concat(
+                findEditedKeys(indexSubstations(base), indexSubstations(edited)),
+                findEditedKeys(indexComponents(base), indexComponents(edited)))
+            .collect(Collectors.toSet());
+    Set<String> scope = new HashSet<>(editedNames);
+    BiConsumer<String, String> visitEdge =
+        (first, second) -> {
+          if (editedNames.contains(first) || editedNames.contains(second)) {
+            scope.addAll(List.of(first, second));
+          }
+        };
+    for (Network network : networks) {
+      for (SubstationSpec substation : network.substations()) {
+        visitEdge.accept(substation.name(), substation.commandFrom());
+        if (substation.group() != null) {
+          visitEdge.accept(substation.name(), " group " + substation.group());
+        }
+      }
+      for (ComponentSpec component : network.components()) {
+        component.definition().inputs().forEach(input -> visitEdge.accept(component.name(), input));
+      }
+    }
+    return scope;
   }
 
   private record Versions<T>(T base, T edited, T running) {

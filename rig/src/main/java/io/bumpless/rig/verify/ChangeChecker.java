@@ -1,5 +1,9 @@
 package io.bumpless.rig.verify;
 
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Set;
+
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.model.Network;
@@ -53,8 +57,9 @@ final class ChangeChecker {
         }
       }
     }
-    checkOrder(activations);
-    return mergeNetworks(activations).stream().filter(this::checkNetwork).toList();
+    List<Activation> merged = mergeNetworks(activations);
+    checkOrder(activations, merged);
+    return merged.stream().filter(this::checkNetwork).toList();
   }
 
   private boolean checkNetwork(Activation activation) {
@@ -67,25 +72,13 @@ final class ChangeChecker {
     return errors.isEmpty();
   }
 
-  private void checkOrder(List<Activation> activations) {
-    Regions regions = new Regions();
-    for (Activation activation : activations) {
-      Stream.of(activation.network(), requireNonNull(requests.get(activation.changeId())).base())
-          .filter(Objects::nonNull)
-          .forEach(
-              network ->
-                  regions.addNetwork(
-                      network,
-                      substation ->
-                          substation.group() == null
-                              ? substation.name()
-                              : "group " + substation.group()));
-    }
+  private void checkOrder(List<Activation> activations, List<Activation> merged) {
+    Map<String, Set<String>> scopesByChange = findScopes(merged);
     for (int index = 1; index < activations.size(); index++) {
       Activation later = activations.get(index);
       for (Activation earlier : activations.subList(0, index)) {
         boolean isOrdered = earlier.epoch() < later.epoch() && earlier.tick() < later.tick();
-        if (!isOrdered && !areIndependent(earlier, later, regions)) {
+        if (!isOrdered && !areIndependent(earlier, later, scopesByChange)) {
           violations.report(
               "change_order", later.changeId() + " does not follow " + earlier.changeId());
         }
@@ -93,13 +86,29 @@ final class ChangeChecker {
     }
   }
 
-  private boolean areIndependent(Activation first, Activation second, Regions regions) {
-    BaseEdits firstEdits = findEdits(first);
-    BaseEdits secondEdits = findEdits(second);
+  /** Returns the scope of each change that has a base, in the networks just before and after it. */
+  private Map<String, Set<String>> findScopes(List<Activation> merged) {
+    Map<String, Set<String>> scopesByChange = new HashMap<>();
+    for (int index = 1; index < merged.size(); index++) {
+      BaseEdits edits = findEdits(merged.get(index));
+      if (edits != null) {
+        List<Network> networks = List.of(merged.get(index - 1).network(), merged.get(index).network());
+        scopesByChange.computeIfAbsent(merged.get(index).changeId(), _ -> edits.findScope(networks));
+      }
+    }
+    return scopesByChange;
+  }
+
+  /** Returns true if the scopes are disjoint, and no substation's epoch falls. */
+  private static boolean areIndependent(Activation first, Activation second, Map<String, Set<String>> scopesByChange) {
+    Set<String> firstScope = scopesByChange.get(first.changeId());
+    Set<String> secondScope = scopesByChange.get(second.changeId());
+    boolean keepsEpochOrder = first.tick() == second.tick() || (first.epoch() < second.epoch()) == (first.tick() < second.tick());
     return first.epoch() != second.epoch()
-        && firstEdits != null
-        && secondEdits != null
-        && firstEdits.isIndependentOf(secondEdits, regions);
+        && firstScope != null
+        && secondScope != null
+        && Collections.disjoint(firstScope, secondScope)
+        && (keepsEpochOrder || Collections.disjoint(Set.copyOf(first.substations()), second.substations()));
   }
 
   /** Sorts {@code submitted} by activation, and gives each the whole network that then runs. */

@@ -1,5 +1,10 @@
 package io.bumpless.rig.verify;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.Set;
+import java.util.stream.Stream;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bumpless.engine.Interpreter;
@@ -51,7 +56,7 @@ class IndependentRegionsTest {
   }
 
   @Test
-  void changesOfOneRegionMustActivateInOrder() throws IOException {
+  void changesOfOneComponentMustActivateInOrder() throws IOException {
     Violations violations = new Violations();
 
     ComponentDefinition merged =
@@ -65,6 +70,28 @@ class IndependentRegionsTest {
     assertThat(violations.getByKind()).containsOnlyKeys("change_order");
     assertThat(merged.version()).isEqualTo("a2");
     assertThat(merged.params()).containsEntry("busy_us", "20");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"relay, 3, 2, true", "relay, 2, 3, false", "control, 3, 2, false"})
+  void anEditOvertakesInOneRegionOnlyIfNoNeighborIsSharedAndNoEpochFalls(
+      String name, long firstEpoch, long secondEpoch, boolean isAllowed) throws IOException {
+    String chain =
+        NETWORK
+            + """
+              - {name: filter, type: probe, version: filter1, inputs: [a], wcet_us: 50}
+              - {name: control, type: probe, version: control1, inputs: [filter], wcet_us: 50}
+              - {name: relay, type: probe, version: relay1, inputs: [control], wcet_us: 50}
+            """;
+    Violations violations = new Violations();
+
+    checkActivations(
+        chain,
+        chain.replace(name + "1", name + "2"),
+        List.of(createRecord("first", firstEpoch, 30, "north"), createRecord("second", secondEpoch, 20, "north")),
+        violations);
+
+    assertThat(violations.getByKind().keySet()).isEqualTo(isAllowed ? Set.of() : Set.of("change_order"));
   }
 
   @Test
@@ -97,9 +124,17 @@ class IndependentRegionsTest {
 
   private List<Activation> checkReversedActivations(
       String oldText, String newText, Violations violations) throws IOException {
-    writeFile("base.yaml", NETWORK);
-    writeFile("first.yaml", NETWORK.replace("a1", "a2"));
-    writeFile("second.yaml", NETWORK.replace(oldText, newText));
+    return checkActivations(
+        NETWORK,
+        NETWORK.replace(oldText, newText),
+        List.of(createRecord("first", 2, 30), createRecord("second", 3, 20)),
+        violations);
+  }
+
+  private List<Activation> checkActivations(String base, String second, List<ChangeRecord> records, Violations violations) throws IOException {
+    writeFile("base.yaml", base);
+    writeFile("first.yaml", base.replace("a1", "a2"));
+    writeFile("second.yaml", second);
     Scenario scenario =
         ScenarioReader.readScenario(
             writeFile(
@@ -113,15 +148,12 @@ class IndependentRegionsTest {
                 """));
     return new ChangeChecker(scenario, violations)
         .checkChanges(
-            List.of(
-                createRecord("initial", 1, 10),
-                createRecord("first", 2, 30),
-                createRecord("second", 3, 20)));
+            Stream.concat(Stream.of(createRecord("initial", 1, 10)), records.stream()).toList());
   }
 
-  private static ChangeRecord createRecord(String id, long epoch, long activationTick) {
+  private static ChangeRecord createRecord(String id, long epoch, long activationTick, String... substations) {
     return new ChangeRecord(
-        id, ChangeState.APPLIED, 0, 0L, 10_000_000, epoch, activationTick, List.of(), null);
+        id, ChangeState.APPLIED, 0, 0L, 10_000_000, epoch, activationTick, List.of(substations), null);
   }
 
   private Path writeFile(String name, String text) throws IOException {
