@@ -136,7 +136,11 @@ public record WorkerAssignment(
     }
 
     /** Creates a revision whose change has its first number. */
-    public Revision(long epoch, @Nullable ComponentDefinition definition, List<Integer> inputStreamIds, List<String> heldInputs) {
+    public Revision(
+        long epoch,
+        @Nullable ComponentDefinition definition,
+        List<Integer> inputStreamIds,
+        List<String> heldInputs) {
       this(epoch, definition, inputStreamIds, heldInputs, epoch);
     }
 

@@ -1,17 +1,12 @@
 package io.bumpless.rig.verify;
 
-import java.util.function.BiConsumer;
-import java.util.HashSet;
-import org.jspecify.annotations.Nullable;
-
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
 import io.bumpless.model.StepRate;
 import io.bumpless.model.SubstationSpec;
 import io.bumpless.model.Timing;
-import io.bumpless.model.plan.Regions;
-import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -19,9 +14,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The differences of {@code edited} from {@code base}. The manager's own merge is under test, so it

@@ -1,14 +1,9 @@
 package io.bumpless.rig.verify;
 
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.Set;
-
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.model.Network;
 import io.bumpless.model.Timing;
-import io.bumpless.model.plan.Regions;
 import io.bumpless.model.validation.NetworkError;
 import io.bumpless.model.validation.NetworkValidator;
 import io.bumpless.protocol.api.ChangeState;
@@ -16,13 +11,15 @@ import io.bumpless.rig.history.ChangeRecord;
 import io.bumpless.rig.scenario.Action;
 import io.bumpless.rig.scenario.Scenario;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.Stream;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Checks how each change ended, and the order of the activations. */
@@ -92,23 +89,29 @@ final class ChangeChecker {
     for (int index = 1; index < merged.size(); index++) {
       BaseEdits edits = findEdits(merged.get(index));
       if (edits != null) {
-        List<Network> networks = List.of(merged.get(index - 1).network(), merged.get(index).network());
-        scopesByChange.computeIfAbsent(merged.get(index).changeId(), _ -> edits.findScope(networks));
+        List<Network> networks =
+            List.of(merged.get(index - 1).network(), merged.get(index).network());
+        scopesByChange.computeIfAbsent(
+            merged.get(index).changeId(), _ -> edits.findScope(networks));
       }
     }
     return scopesByChange;
   }
 
   /** Returns true if the scopes are disjoint, and no substation's epoch falls. */
-  private static boolean areIndependent(Activation first, Activation second, Map<String, Set<String>> scopesByChange) {
+  private static boolean areIndependent(
+      Activation first, Activation second, Map<String, Set<String>> scopesByChange) {
     Set<String> firstScope = scopesByChange.get(first.changeId());
     Set<String> secondScope = scopesByChange.get(second.changeId());
-    boolean keepsEpochOrder = first.tick() == second.tick() || (first.epoch() < second.epoch()) == (first.tick() < second.tick());
+    boolean keepsEpochOrder =
+        first.tick() == second.tick()
+            || (first.epoch() < second.epoch()) == (first.tick() < second.tick());
     return first.epoch() != second.epoch()
         && firstScope != null
         && secondScope != null
         && Collections.disjoint(firstScope, secondScope)
-        && (keepsEpochOrder || Collections.disjoint(Set.copyOf(first.substations()), second.substations()));
+        && (keepsEpochOrder
+            || Collections.disjoint(Set.copyOf(first.substations()), second.substations()));
   }
 
   /** Sorts {@code submitted} by activation, and gives each the whole network that then runs. */

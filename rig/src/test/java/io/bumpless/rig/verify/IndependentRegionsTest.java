@@ -1,10 +1,5 @@
 package io.bumpless.rig.verify;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Set;
-import java.util.stream.Stream;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bumpless.engine.Interpreter;
@@ -21,9 +16,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class IndependentRegionsTest {
   private static final String NETWORK =
@@ -88,10 +87,13 @@ class IndependentRegionsTest {
     checkActivations(
         chain,
         chain.replace(name + "1", name + "2"),
-        List.of(createRecord("first", firstEpoch, 30, "north"), createRecord("second", secondEpoch, 20, "north")),
+        List.of(
+            createRecord("first", firstEpoch, 30, "north"),
+            createRecord("second", secondEpoch, 20, "north")),
         violations);
 
-    assertThat(violations.getByKind().keySet()).isEqualTo(isAllowed ? Set.of() : Set.of("change_order"));
+    assertThat(violations.getByKind().keySet())
+        .isEqualTo(isAllowed ? Set.of() : Set.of("change_order"));
   }
 
   @Test
@@ -131,7 +133,9 @@ class IndependentRegionsTest {
         violations);
   }
 
-  private List<Activation> checkActivations(String base, String second, List<ChangeRecord> records, Violations violations) throws IOException {
+  private List<Activation> checkActivations(
+      String base, String second, List<ChangeRecord> records, Violations violations)
+      throws IOException {
     writeFile("base.yaml", base);
     writeFile("first.yaml", base.replace("a1", "a2"));
     writeFile("second.yaml", second);
@@ -151,9 +155,18 @@ class IndependentRegionsTest {
             Stream.concat(Stream.of(createRecord("initial", 1, 10)), records.stream()).toList());
   }
 
-  private static ChangeRecord createRecord(String id, long epoch, long activationTick, String... substations) {
+  private static ChangeRecord createRecord(
+      String id, long epoch, long activationTick, String... substations) {
     return new ChangeRecord(
-        id, ChangeState.APPLIED, 0, 0L, 10_000_000, epoch, activationTick, List.of(substations), null);
+        id,
+        ChangeState.APPLIED,
+        0,
+        0L,
+        10_000_000,
+        epoch,
+        activationTick,
+        List.of(substations),
+        null);
   }
 
   private Path writeFile(String name, String text) throws IOException {
