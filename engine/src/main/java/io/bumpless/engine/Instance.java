@@ -121,6 +121,13 @@ public final class Instance {
     return source.definition();
   }
 
+  /** Returns the time between two steps of a slow component, or 0 for a fast one. */
+  public long getLongPeriodNs() {
+    return hasLongPeriod
+        ? 1000 * source.timing().getStartUs(getDefinition().rate().periodTicks())
+        : 0;
+  }
+
   public ComponentProfile getProfile() {
     return profile;
   }

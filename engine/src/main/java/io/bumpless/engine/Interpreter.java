@@ -7,7 +7,6 @@ import io.bumpless.engine.loader.ComponentCode;
 import io.bumpless.engine.memory.FreedMemory;
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.ComponentSpec;
-import io.bumpless.model.HeldValue;
 import io.bumpless.model.Network;
 import io.bumpless.model.StepRate;
 import io.bumpless.model.SubstationSpec;
@@ -21,9 +20,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -52,8 +49,7 @@ public final class Interpreter implements AutoCloseable {
   private static final class Node {
     final Value output = new Value();
 
-    /** The sealed form of each output that delayed consumers have yet to see, by its due tick. */
-    final NavigableMap<Long, byte[]> dueOutputs = new TreeMap<>();
+    final DueOutputs dueOutputs = new DueOutputs();
 
     Instance instance;
     State state;
@@ -73,7 +69,7 @@ public final class Interpreter implements AutoCloseable {
     /** The output of a fast component stays in {@link #output} until it is due. */
     byte @Nullable [] findDueOutput(long tick, long lastTick) {
       if (getRate().hasLongPeriod()) {
-        return dueOutputs.get(tick);
+        return dueOutputs.findOutput(tick);
       }
       return tick == lastTick + 1 && output.kind() == ValueKind.PRESENT
           ? output.copyPayload()
@@ -83,12 +79,7 @@ public final class Interpreter implements AutoCloseable {
     void runStep(long tick) {
       heldInputs.updateInputs(state, tick, inputs);
       instance.step(state, tick, inputs, output);
-      if (getRate().hasLongPeriod()) {
-        dueOutputs.headMap(tick, true).clear();
-        if (output.kind() == ValueKind.PRESENT) {
-          dueOutputs.put(tick + getRate().latencyTicks(), HeldValue.encode(tick, output));
-        }
-      }
+      dueOutputs.recordTick(tick, getRate(), output);
     }
 
     void swapInstance(Instance successor) {
@@ -252,16 +243,13 @@ public final class Interpreter implements AutoCloseable {
     if (!nodes.containsKey(producer) || tick == firstTick) {
       return recordedOutputs.apply(producer);
     }
-    byte[] computed = findDueOutput(producer, tick);
-    if (computed != null || !heldNames.contains(producer)) {
-      return computed;
+    Node node = getNode(producer);
+    if (!node.getRate().hasLongPeriod()) {
+      return node.findDueOutput(tick, lastTick);
     }
     Value recorded = new Value();
     setPayload(recorded, recordedOutputs.apply(producer));
-    return recorded.kind() == ValueKind.PRESENT
-            && HeldValue.decode(recorded).originTick() < firstTick
-        ? recorded.array()
-        : null;
+    return node.dueOutputs.findOutput(tick, firstTick, recorded);
   }
 
   private Instance loadInstance(ComponentDefinition definition, Timing timing) {

@@ -19,8 +19,11 @@ import org.jspecify.annotations.Nullable;
  * between steps on the stepping thread, and {@link #run} it once on any other.
  */
 public final class Rehearsal extends ReferenceCounted {
-  /** A rehearsal adds steps on sample inputs until this many have succeeded. */
+  /** A rehearsal adds steps on sample inputs until {@link #countSteps} have succeeded. */
   public static final int MIN_STEP_COUNT = 4;
+
+  /** A slow component gets fewer steps, so that a pass over them is declared to take this long. */
+  private static final long MAX_SLOW_PASS_US = 100_000;
 
   /** The inputs, then the delayed inputs, of the new definition. Nothing may overwrite them. */
   public record TickInputs(long tick, Value[] inputs) {}
@@ -92,6 +95,13 @@ public final class Rehearsal extends ReferenceCounted {
   private final Supplier<Instance> candidate;
   private final @Nullable Instance running;
   private final @Nullable FrozenTables base;
+
+  /** Returns the count of steps that a rehearsal of {@code definition} needs. */
+  public static int countSteps(ComponentDefinition definition) {
+    return definition.rate().hasLongPeriod()
+        ? Math.clamp(MAX_SLOW_PASS_US / definition.wcetUs(), 1, MIN_STEP_COUNT)
+        : MIN_STEP_COUNT;
+  }
 
   /**
    * Captures the current content of {@code state}.

@@ -59,7 +59,11 @@ final class RehearsalRun {
         Fork second = new Fork(candidate::createComponent, base);
         Fork old = running == null ? null : new Fork(running::createComponent, base)) {
       return new RehearsalRun(first, second, old, false, threadCpuNs)
-          .runTicks(ticks, () -> ReferenceRun.computeDigest(candidate::createComponent));
+          .runTicks(
+              ticks,
+              () ->
+                  ReferenceRun.computeDigest(
+                      candidate::createComponent, Rehearsal.countSteps(candidate.getDefinition())));
     }
   }
 
@@ -83,7 +87,7 @@ final class RehearsalRun {
           isStepping ? runStep(given.tick(), given.inputs(), false) : runSampleStep(given.tick()));
     }
     long tick = ticks.isEmpty() ? 0 : ticks.getLast().tick();
-    while (stepCount < Rehearsal.MIN_STEP_COUNT) {
+    while (stepCount < Rehearsal.countSteps(definition)) {
       runSampleStep(++tick);
     }
     return new Rehearsal.Result(

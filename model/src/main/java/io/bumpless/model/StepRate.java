@@ -15,6 +15,11 @@ public record StepRate(int periodTicks, int phaseTicks, int latencyTicks) {
     return periodTicks > 1;
   }
 
+  /** Returns by how many ticks a replica that is on time can be behind the fast ones. */
+  public int countSlackTicks() {
+    return hasLongPeriod() ? latencyTicks : 0;
+  }
+
   public boolean isReleaseTick(long tick) {
     return Math.floorMod(tick, periodTicks) == phaseTicks;
   }

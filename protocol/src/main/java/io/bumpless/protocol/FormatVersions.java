@@ -21,7 +21,7 @@ public final class FormatVersions {
   public static final int MANAGER_LOG = 4;
 
   public static final int SEAL_LOG = 3;
-  public static final int RESULT_LOG = 3;
+  public static final int RESULT_LOG = 4;
   public static final int CYCLE_COUNTS = 2;
 
   /** The index of a worker's checkpoint file. */

@@ -216,7 +216,32 @@ public record GatewayAssignment(
   /** A substation, whose inputs the group publishes as {@code inputStreamId}. */
   public record SubstationPlan(String name, int inputStreamId, int commandStreamId) {}
 
-  /** The group seals the producer's output at tick t - 1 into tick t of {@code sealedStreamId}. */
+  /**
+   * The group seals each output of the producer into {@code sealedStreamId}, at the tick at which
+   * it is due: the next one, or what the {@code rates} of a slow producer say.
+   */
   public record DelayedLink(
-      String producer, int producerStreamId, int sealedStreamId, List<String> consumers) {}
+      String producer,
+      int producerStreamId,
+      int sealedStreamId,
+      List<String> consumers,
+      @Since(4) RateHistory rates) {
+
+    /** The JSON of an earlier release has no rates. */
+    public DelayedLink {
+      rates = Objects.requireNonNullElse(rates, RateHistory.EMPTY);
+    }
+
+    /** Creates the link of a producer that has never been slow. */
+    public DelayedLink(
+        String producer, int producerStreamId, int sealedStreamId, List<String> consumers) {
+      this(producer, producerStreamId, sealedStreamId, consumers, RateHistory.EMPTY);
+    }
+
+    /** See {@link RateHistory#resolveStart}. */
+    public DelayedLink resolveRates(Epoch epoch) {
+      return new DelayedLink(
+          producer, producerStreamId, sealedStreamId, consumers, rates.resolveStart(epoch));
+    }
+  }
 }

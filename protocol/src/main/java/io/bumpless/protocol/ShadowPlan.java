@@ -1,6 +1,7 @@
 package io.bumpless.protocol;
 
 import io.bumpless.model.ComponentDefinition;
+import io.bumpless.model.Since;
 import io.bumpless.model.Timing;
 import java.util.List;
 import java.util.SortedMap;
@@ -36,6 +37,7 @@ public record ShadowPlan(
       ComponentDefinition definition,
       boolean isChanged,
       List<Integer> inputStreamIds,
+      @Since(4) List<String> heldInputs,
       SortedMap<Integer, Integer> delayedProducers,
       @Nullable StateSource source) {}
 

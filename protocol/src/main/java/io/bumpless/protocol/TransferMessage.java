@@ -1,5 +1,6 @@
 package io.bumpless.protocol;
 
+import io.bumpless.model.Since;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +62,10 @@ public sealed interface TransferMessage extends WorkerPeerMessage {
    * @param digests one for each image; empty until they are computed
    */
   record Opened(long transferId, List<Image> images, List<Integer> digests) implements Reply {}
+
+  /** Answers an {@link OpenLive} whose images must wait for the step of a slow component. */
+  @Since(4)
+  record Stepping(long transferId) implements Reply {}
 
   /** Asks for a {@link Chunk}. */
   record ReadBlocks(long transferId, int firstBlock, int endBlock) implements Request {}

@@ -119,6 +119,7 @@ public record WorkerAssignment(
    * @param inputStreamIds the stream of each input, then the sealed stream of each delayed input
    * @param heldInputs the delayed inputs whose sealed streams have a {@link
    *     io.bumpless.model.HeldValue}
+   * @param rates what the component's delayed links need to know of it
    * @param preparedEpoch the first number of its change, by which a worker keeps the loaded code
    *     and the migrated state when that number changes
    */
@@ -127,12 +128,13 @@ public record WorkerAssignment(
       @Nullable ComponentDefinition definition,
       List<Integer> inputStreamIds,
       @Since(4) List<String> heldInputs,
+      @Since(4) RateHistory rates,
       @Since(4) long preparedEpoch) {
 
-    /** Creates a revision without held inputs. */
+    /** Creates a revision of a fast component without held inputs. */
     public Revision(
         long epoch, @Nullable ComponentDefinition definition, List<Integer> inputStreamIds) {
-      this(epoch, definition, inputStreamIds, List.of());
+      this(epoch, definition, inputStreamIds, List.of(), RateHistory.EMPTY);
     }
 
     /** Creates a revision whose change has its first number. */
@@ -140,8 +142,8 @@ public record WorkerAssignment(
         long epoch,
         @Nullable ComponentDefinition definition,
         List<Integer> inputStreamIds,
-        List<String> heldInputs) {
-      this(epoch, definition, inputStreamIds, heldInputs, epoch);
+        List<String> heldInputs, RateHistory rates) {
+      this(epoch, definition, inputStreamIds, heldInputs, rates, epoch);
     }
 
     public Revision {
@@ -149,7 +151,7 @@ public record WorkerAssignment(
     }
 
     public Revision withEpoch(long newEpoch) {
-      return new Revision(newEpoch, definition, inputStreamIds, heldInputs, preparedEpoch);
+      return new Revision(newEpoch, definition, inputStreamIds, heldInputs, rates, preparedEpoch);
     }
   }
 

@@ -38,6 +38,13 @@ public interface Scheduler {
     void run() throws IOException;
   }
 
+  /** A task of {@link #startPreemptible}. */
+  @FunctionalInterface
+  interface Preemptible {
+    /** A preempted task gets the processor after all others. Call it only before the completion. */
+    void setPreempted(boolean isPreempted);
+  }
+
   /** Runs {@code action} once, after {@code delayNs} of monotonic time. */
   void schedule(long delayNs, Runnable action);
 
@@ -70,6 +77,15 @@ public interface Scheduler {
    */
   default void runDetachable(long cpuLimitNs, Runnable task, Runnable onDetachedCompletion) {
     task.run();
+  }
+
+  /**
+   * Like {@link #execute}, but {@code task} starts at once on a thread of its own, which comes
+   * after the event loop and before the lanes of background work.
+   */
+  default Preemptible startPreemptible(Runnable task, Runnable onCompletion) {
+    execute(Lane.OVERRUN, task::run, onCompletion);
+    return _ -> {};
   }
 
   /** Like {@link #submit}, for a task without a result. */

@@ -58,23 +58,24 @@ final class DefectiveArtifact {
       long defectTick,
       int outputBytes) {
     return new ComponentDefinition(
-        original.name(),
-        DefectiveType.NAME,
-        SHA256,
-        Integer.toString(version),
-        original.inputs(),
-        original.delayedInputs(),
-        original.wcetUs(),
-        new TreeMap<>(
-            Map.of(
-                "defect",
-                defect.name(),
-                "defect_tick",
-                Long.toString(defectTick),
-                "output_bytes",
-                Integer.toString(outputBytes))),
-        original.onFailedInput(),
-        original.stepWhenAbsent());
+            original.name(),
+            DefectiveType.NAME,
+            SHA256,
+            Integer.toString(version),
+            original.inputs(),
+            original.delayedInputs(),
+            original.wcetUs(),
+            new TreeMap<>(
+                Map.of(
+                    "defect",
+                    defect.name(),
+                    "defect_tick",
+                    Long.toString(defectTick),
+                    "output_bytes",
+                    Integer.toString(outputBytes))),
+            original.onFailedInput(),
+            original.stepWhenAbsent())
+        .withRate(original.rate());
   }
 
   static byte[] createJar(Class<? extends ComponentType> type) {

@@ -5,6 +5,7 @@ import io.bumpless.model.NodeRole;
 import io.bumpless.model.Timing;
 import io.bumpless.model.Topology;
 import io.bumpless.protocol.GatewayCommand;
+import io.bumpless.protocol.SubstationReply.AbsentLink;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.HashSet;
@@ -211,8 +212,16 @@ final class FaultScenario {
     testbed.waitUntil(
         () -> savedStates.listMissingCopies().isEmpty(),
         () -> savedStates.listMissingCopies().toString());
-    testbed.checkHistory();
+    List<AbsentLink> lateLinks = testbed.checkHistory();
     testbed.checkDeadlines(result -> result.tick() >= recoveredTick);
+    long excusedTick = disturbance.mayCostCycles() ? 0 : firstFaultyTick;
+    List<AbsentLink> unexcused =
+        lateLinks.stream()
+            .filter(link -> link.tick() < excusedTick || link.tick() >= recoveredTick)
+            .toList();
+    if (!unexcused.isEmpty()) {
+      throw new AssertionError("P2: slow outputs were late: " + unexcused);
+    }
     if (firstFaultyTick > 0) {
       testbed.checkMissedShare(
           result -> result.tick() < Math.min(firstFaultyTick, recoveredTick),

@@ -4,6 +4,7 @@ import io.bumpless.client.substation.Command;
 import io.bumpless.client.substation.CycleResult;
 import io.bumpless.client.substation.InputAnswer;
 import io.bumpless.engine.Interpreter;
+import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.SubstationSpec;
 import io.bumpless.model.Value;
 import io.bumpless.model.ValueKind;
@@ -12,12 +13,14 @@ import io.bumpless.simulator.SimulatedOperator.Activation;
 import io.bumpless.simulator.SubstationFeed.CycleId;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +37,9 @@ final class HistoryChecker {
   private final Map<Long, String> resetComponentsByTick = new HashMap<>();
   private final Map<String, Long> expectedEpochs = new HashMap<>();
 
+  private final List<AbsentLink> lateSlowLinks = new ArrayList<>();
   private long maxGapTicks = MAX_GAP_TICKS;
+  private long slowLinkCount;
 
   /** Accepts no selected state and no absent command. */
   HistoryChecker(SubstationFeed feed) {
@@ -58,6 +63,16 @@ final class HistoryChecker {
     maxGapTicks = MAX_GAP_TICKS + feed.getTiming().countTicks(delay.toNanos() / 1000);
   }
 
+  /** Returns how often the output of a slow component was due at a consumer. */
+  long getSlowLinkCount() {
+    return slowLinkCount;
+  }
+
+  /** Returns those of {@link #getSlowLinkCount} that were absent. */
+  List<AbsentLink> getLateSlowLinks() {
+    return lateSlowLinks;
+  }
+
   /** Ends the load, waits for the outstanding results, and checks every cycle. */
   void checkHistory(List<Activation> activations) {
     feed.drainCycles();
@@ -71,6 +86,7 @@ final class HistoryChecker {
     long minGapTick = findFirstDefectTick(activations);
     Deque<Activation> remaining = new ArrayDeque<>(activations);
     List<SubstationSpec> substations = List.of();
+    List<ComponentSpec> components = List.of();
     Set<CycleId> uncheckedCycles = new LinkedHashSet<>(feed.getSentPayloads().keySet());
     try (ReferenceRun reference =
         new ReferenceRun(selections != null && selections.hasSelections())) {
@@ -82,11 +98,13 @@ final class HistoryChecker {
           Activation activation = remaining.removeFirst();
           reference.switchNetwork(activation.network());
           substations = activation.network().substations();
+          components = activation.network().components();
           activation
               .status()
               .substations()
               .forEach(name -> expectedEpochs.put(name, activation.status().epoch()));
         }
+        countSlowLinks(components, tick, reference, absentLinks);
         String reset = resetComponentsByTick.get(tick);
         if (reset != null) {
           reference.forEachRun(
@@ -118,6 +136,23 @@ final class HistoryChecker {
           getAcceptedPayload(id) == null,
           id,
           "P4: an input was accepted outside the substation's lifetime");
+    }
+  }
+
+  private void countSlowLinks(
+      List<ComponentSpec> components,
+      long tick,
+      ReferenceRun reference,
+      Set<AbsentLink> absentLinks) {
+    for (ComponentSpec consumer : components) {
+      for (String producer : consumer.definition().delayedInputs()) {
+        if (reference.hasDueSlowOutput(producer, tick)) {
+          slowLinkCount++;
+          Optional.of(new AbsentLink(tick, producer, consumer.name()))
+              .filter(absentLinks::contains)
+              .ifPresent(lateSlowLinks::add);
+        }
+      }
     }
   }
 

@@ -4,6 +4,7 @@ import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.ComponentDefinition.FailedInputPolicy;
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
+import io.bumpless.model.StepRate;
 import io.bumpless.model.SubstationSpec;
 import io.bumpless.model.Timing;
 import io.bumpless.model.plan.NetworkDiff;
@@ -12,6 +13,7 @@ import io.bumpless.model.validation.NetworkValidator;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,11 +36,15 @@ final class NetworkGenerator {
   private static final int MAX_SUBSTATIONS = 6;
   private static final int MAX_COMPONENTS = 10;
   private static final int MAX_EDIT_ATTEMPTS = 4;
+  private static final int MAX_PERIOD_TICKS = 60;
+  private static final int WCET_US = 10;
+  private static final int MIN_LATENCY_US = 40_000;
 
   private final double crossGroupProbability;
   private final RandomGenerator random;
   private final RandomPlacement placement;
   private final int minStateBytes;
+  private final double slowProbability;
 
   NetworkGenerator(RandomGenerator random, List<String> workers, int minReplicas) {
     crossGroupProbability = random.nextBoolean() ? 0.17 : 0.02;
@@ -46,6 +52,7 @@ final class NetworkGenerator {
     placement = new RandomPlacement(random, workers, minReplicas);
     // The largest state is 512 times as large, and then takes many chunks to copy.
     minStateBytes = random.nextInt(10) == 0 ? 4096 : 8;
+    slowProbability = random.nextBoolean() ? 0.5 : 0;
   }
 
   /** Returns a random successor of {@code current}, which may be empty. */
@@ -82,7 +89,68 @@ final class NetworkGenerator {
                   chooseNeighbours(name, componentNames, 1).getFirst(),
                   "g" + getGroup(name)));
     }
-    return new Network(current.timing(), substations, components);
+    return new Network(
+        current.timing(),
+        substations,
+        chooseRates(current.timing(), substations, components, oldComponents));
+  }
+
+  /** A component that nothing reads in the same tick may be slow. */
+  private List<ComponentSpec> chooseRates(
+      Timing timing,
+      List<SubstationSpec> substations,
+      List<ComponentSpec> components,
+      Map<String, ComponentSpec> oldComponents) {
+    Set<String> awaitedNames = new HashSet<>();
+    substations.forEach(substation -> awaitedNames.add(substation.commandFrom()));
+    components.forEach(component -> awaitedNames.addAll(component.definition().inputs()));
+    List<ComponentSpec> rated = new ArrayList<>();
+    for (ComponentSpec component : components) {
+      ComponentSpec old = oldComponents.get(component.name());
+      StepRate rate;
+      if (awaitedNames.contains(component.name()) || slowProbability == 0) {
+        rate = StepRate.EVERY_TICK;
+      } else {
+        rate = old == null || random.nextInt(3) == 0 ? chooseRate(timing) : old.definition().rate();
+      }
+      rated.add(
+          new ComponentSpec(
+              withRate(component.definition(), rate, timing),
+              component.replicas(),
+              component.nodes()));
+    }
+    return rated;
+  }
+
+  private StepRate chooseRate(Timing timing) {
+    if (random.nextDouble() >= slowProbability) {
+      return StepRate.EVERY_TICK;
+    }
+    int minLatencyTicks = (int) timing.countTicks(MIN_LATENCY_US);
+    int periodTicks =
+        minLatencyTicks + 1 + random.nextInt(random.nextBoolean() ? 4 : MAX_PERIOD_TICKS);
+    return new StepRate(
+        periodTicks, random.nextInt(periodTicks), random.nextInt(minLatencyTicks, periodTicks + 1));
+  }
+
+  /** A slow step takes so little of its latency that admission passes, but up to several ticks. */
+  private static ComponentDefinition withRate(
+      ComponentDefinition definition, StepRate rate, Timing timing) {
+    long spareUs =
+        rate.hasLongPeriod() ? timing.getStartUs(rate.latencyTicks()) - MIN_LATENCY_US : 0;
+    return new ComponentDefinition(
+        definition.name(),
+        definition.type(),
+        null,
+        definition.version(),
+        definition.inputs(),
+        definition.delayedInputs(),
+        WCET_US + spareUs / 10,
+        definition.params(),
+        FailedInputPolicy.FAIL,
+        false,
+        definition.semanticsVersion(),
+        rate);
   }
 
   /** Returns {@code current} with random edits of one group's entries. It is usually valid. */
@@ -111,7 +179,8 @@ final class NetworkGenerator {
     components.set(
         index,
         placement.placeComponent(
-            createDefinition(old.name(), old.inputs(), old.delayedInputs(), params)));
+            createDefinition(old.name(), old.inputs(), old.delayedInputs(), params)
+                .withRate(old.rate())));
     return new Network(network.timing(), network.substations(), components);
   }
 
@@ -144,7 +213,9 @@ final class NetworkGenerator {
     return createDefinition(
         name,
         chooseNeighbours(name, sources, 1 + random.nextInt(3)),
-        chooseDistinct(componentNames, random.nextInt(4) == 0 ? 1 : 0),
+        chooseDistinct(
+            componentNames,
+            random.nextInt(4) == 0 ? 1 : (slowProbability == 0 ? 0 : random.nextInt(4))),
         chooseParams(name));
   }
 
@@ -169,7 +240,7 @@ final class NetworkGenerator {
         version,
         inputs,
         delayedInputs,
-        10,
+        WCET_US,
         params,
         FailedInputPolicy.FAIL,
         false);

@@ -47,6 +47,13 @@ final class ReferenceRun implements AutoCloseable {
     interpreters.forEach(action);
   }
 
+  /** Returns true if {@code producer} is slow, and has an output for {@code tick}, the next one. */
+  boolean hasDueSlowOutput(String producer, long tick) {
+    Interpreter interpreter = interpreters.getFirst();
+    return interpreter.getInstance(producer).getDefinition().rate().hasLongPeriod()
+        && interpreter.findDueOutput(producer, tick) != null;
+  }
+
   Value getCommand(String substation) {
     return interpreters.getFirst().getCommand(substation);
   }

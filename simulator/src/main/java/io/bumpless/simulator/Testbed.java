@@ -5,6 +5,7 @@ import io.bumpless.manager.ManagerSettings;
 import io.bumpless.model.NodeRole;
 import io.bumpless.model.Timing;
 import io.bumpless.model.Topology;
+import io.bumpless.protocol.SubstationReply.AbsentLink;
 import io.bumpless.protocol.api.ChangeStatus;
 import io.bumpless.protocol.api.ClusterStatus;
 import io.bumpless.protocol.api.OperatorService;
@@ -119,9 +120,17 @@ final class Testbed {
     }
   }
 
-  /** Ends the load, and compares every result with the sequential interpreter's. */
-  void checkHistory() {
-    new HistoryChecker(feed).checkHistory(operator.getActivations());
+  /**
+   * Ends the load, and compares every result with the sequential interpreter's.
+   *
+   * @return the outputs of slow components that were too late
+   */
+  List<AbsentLink> checkHistory() {
+    HistoryChecker checker = new HistoryChecker(feed);
+    checker.checkHistory(operator.getActivations());
+    log.addToCounter("slow output due", checker.getSlowLinkCount());
+    log.addToCounter("slow output late", checker.getLateSlowLinks().size());
+    return checker.getLateSlowLinks();
   }
 
   /** Checks that {@code isCovered} accepts some cycles, and that none of them was missed. */

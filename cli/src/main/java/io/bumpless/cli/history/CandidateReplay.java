@@ -15,12 +15,23 @@ final class CandidateReplay implements AutoCloseable {
   private final Interpreter interpreter;
   private final Set<String> substations = new HashSet<>();
 
+  private Set<String> heldNames = Set.of();
+
   CandidateReplay(ReplaySources sources) {
     interpreter = new Interpreter(sources::loadCode);
   }
 
-  /** Copies the state of {@code regions}, which together run {@code running}, and switches. */
-  void activateCandidate(Network running, List<RegionReplay> regions, Network candidate) {
+  /**
+   * Copies the state of {@code regions}, which together run {@code running}, and switches.
+   *
+   * @param candidateHeldNames those of the whole candidate
+   */
+  void activateCandidate(
+      Network running,
+      List<RegionReplay> regions,
+      Network candidate,
+      Set<String> candidateHeldNames) {
+    heldNames = candidateHeldNames;
     interpreter.switchNetwork(running);
     for (RegionReplay region : regions) {
       for (NetworkHistory.ComponentVersion version : region.getRunningVersions().components()) {
@@ -29,12 +40,20 @@ final class CandidateReplay implements AutoCloseable {
             name, StateImages.copyState(region.getInterpreter().getState(name)));
       }
     }
-    interpreter.switchNetwork(candidate);
+    interpreter.switchNetwork(candidate, heldNames);
     candidate.substations().forEach(substation -> substations.add(substation.name()));
   }
 
-  void runTick(RecordedTick recorded) {
-    recorded.runOn(interpreter);
+  /** A producer that is slow in only one of both networks has no recorded output for the other. */
+  void runTick(RecordedTick recorded, Set<String> recordedHeldNames) {
+    interpreter.runTick(
+        recorded.tick(),
+        recorded.inputs()::get,
+        recorded::isLinkAbsent,
+        producer ->
+            heldNames.contains(producer) == recordedHeldNames.contains(producer)
+                ? recorded.delayedInputs().get(producer)
+                : null);
   }
 
   /** Returns the command at the last tick; absent if the candidate lacks {@code substation}. */

@@ -4,9 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.bumpless.engine.Interpreter;
 import io.bumpless.engine.State;
-import io.bumpless.model.Network;
 import io.bumpless.model.SubstationSpec;
-import io.bumpless.model.ValueKind;
 import io.bumpless.protocol.api.NetworkHistory;
 import io.bumpless.protocol.api.NetworkHistory.ComponentVersion;
 import io.bumpless.protocol.api.StoredSnapshot;
@@ -32,6 +30,7 @@ final class RegionReplay implements AutoCloseable {
   private final Set<String> requiredNames;
   private final Interpreter interpreter;
   private final Set<Long> switchTicks = new HashSet<>();
+  private Set<String> heldNames = Set.of();
   private NetworkHistory running;
   private long tick;
 
@@ -56,7 +55,7 @@ final class RegionReplay implements AutoCloseable {
 
   /** Loads the state after the start tick. Returns false if a snapshot no longer exists. */
   boolean loadSnapshots() throws IOException {
-    interpreter.switchNetwork(selectRunningNetwork());
+    switchNetwork();
     for (ComponentVersion version : running.components()) {
       Optional<State> state =
           sources.downloadState(requireNonNull(start.snapshotsByStream().get(version.streamId())));
@@ -77,7 +76,7 @@ final class RegionReplay implements AutoCloseable {
             Math.min(version.endTick(), lastTick) - Math.max(version.firstTick(), tick);
         List<StoredSnapshot> copies = start.snapshotsByStream().get(version.streamId());
         durationUs +=
-            tickCount * version.definition().wcetUs()
+            tickCount * version.definition().computeMeanStepUs()
                 + (copies == null ? 0 : copies.getFirst().sizeBytes() / DOWNLOAD_BYTES_PER_US);
       }
     }
@@ -92,6 +91,10 @@ final class RegionReplay implements AutoCloseable {
   /** Returns the versions of {@link #getTick}. */
   NetworkHistory getRunningVersions() {
     return running;
+  }
+
+  Set<String> getHeldNames() {
+    return heldNames;
   }
 
   Interpreter getInterpreter() {
@@ -113,11 +116,11 @@ final class RegionReplay implements AutoCloseable {
     return recorded;
   }
 
-  /** Returns the components whose output at {@link #getTick} is absent or failed. */
+  /** Returns the components that have no output for the delayed consumers of the next tick. */
   Stream<String> listComponentsWithoutOutput() {
     return running.components().stream()
         .map(version -> version.definition().name())
-        .filter(name -> interpreter.getOutput(name).kind() != ValueKind.PRESENT);
+        .filter(name -> interpreter.findDueOutput(name, tick + 1) == null);
   }
 
   /** Passes each component that has failed by itself at this tick, and why, to {@code consumer}. */
@@ -143,9 +146,11 @@ final class RegionReplay implements AutoCloseable {
         .selectVersions(version -> requiredNames.contains(version.definition().name()), _ -> true);
   }
 
-  private Network selectRunningNetwork() {
-    return ReplayScope.selectComponents(
-        start.region().selectTicks(tick, tick).toNetwork(), requiredNames);
+  private void switchNetwork() {
+    NetworkHistory versions = start.region().selectTicks(tick, tick);
+    heldNames = versions.findHeldNames();
+    interpreter.switchNetwork(
+        ReplayScope.selectComponents(versions.toNetwork(), requiredNames), heldNames);
   }
 
   private void switchVersions() {
@@ -154,7 +159,7 @@ final class RegionReplay implements AutoCloseable {
             .map(version -> version.definition().name())
             .collect(Collectors.toSet());
     running = selectRunningVersions();
-    interpreter.switchNetwork(selectRunningNetwork());
+    switchNetwork();
     for (ComponentVersion version : running.components()) {
       String name = version.definition().name();
       if (version.firstTick() == tick

@@ -117,7 +117,8 @@ final class Replay implements AutoCloseable {
             ReplayScope.selectComponents(
                 history.selectTicks(fromTick - 1, fromTick - 1).toNetwork(), requiredNames),
             regions,
-            ReplayScope.selectComponents(candidate, requiredNames));
+            ReplayScope.selectComponents(candidate, requiredNames),
+            candidate.findHeldNames());
       }
       for (long tick = fromTick; tick <= toTick; tick++) {
         Set<String> silentProducers =
@@ -129,7 +130,11 @@ final class Replay implements AutoCloseable {
         RecordedTick recorded = runRegions(tick);
         compareTick(recorded, substations, this::getRecomputedCommand, recomputed);
         if (candidate != null) {
-          candidateReplay.runTick(recorded.withoutAbsencesOf(silentProducers));
+          candidateReplay.runTick(
+              recorded.withoutAbsencesOf(silentProducers),
+              regions.stream()
+                  .flatMap(region -> region.getHeldNames().stream())
+                  .collect(Collectors.toSet()));
           compareTick(recorded, substations, candidateReplay::getCommand, candidateComparison);
         }
       }

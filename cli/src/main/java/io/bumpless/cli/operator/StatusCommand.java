@@ -1,5 +1,6 @@
 package io.bumpless.cli.operator;
 
+import io.bumpless.model.StepRate;
 import io.bumpless.cli.ExitCode;
 import io.bumpless.cli.Text;
 import io.bumpless.client.operator.OperatorClient;
@@ -184,7 +185,7 @@ public final class StatusCommand extends OperatorCommand {
               Text.formatBytes(component.stateBytes()),
               component.readyNodes().size() + "/" + component.nodes().size(),
               String.join(", ", component.nodes()),
-              component.wcetUs() + " us",
+              describeWcet(component),
               steps == null ? "-" : describeSteps(steps),
               steps == null || steps.metrics().isEmpty() ? "" : steps.metrics()));
     }
@@ -192,6 +193,11 @@ public final class StatusCommand extends OperatorCommand {
         + "\n"
         + describeProblems(
             components.stream().flatMap(component -> component.problems().stream()).toList());
+  }
+
+  private static String describeWcet(ComponentStatus component) {
+    StepRate rate = component.rate();
+    return component.wcetUs() + " us" + (rate.hasLongPeriod() ? " every " + rate.periodTicks() + " ticks" : "");
   }
 
   private static String describeSteps(ComponentStatus.Steps steps) {

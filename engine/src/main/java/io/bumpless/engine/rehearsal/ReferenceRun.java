@@ -13,15 +13,15 @@ import java.util.zip.CRC32C;
  * code depends on its process or machine.
  */
 public final class ReferenceRun {
-  private static final int STEP_COUNT = 4;
 
   private ReferenceRun() {}
 
   /** Returns a digest of the outputs and state writes up to the first failure, which counts too. */
-  public static long computeDigest(Function<ClassScope, BoundComponent> componentFactory) {
+  public static long computeDigest(
+      Function<ClassScope, BoundComponent> componentFactory, int stepCount) {
     CRC32C digest = new CRC32C();
     try (Fork fork = new Fork(componentFactory, null)) {
-      for (int tick = 0; tick < STEP_COUNT; tick++) {
+      for (int tick = 0; tick < stepCount; tick++) {
         Fork.Outcome outcome =
             fork.step(tick, fork.getComponent().createSampleInputs(tick), () -> 0, true);
         if (outcome.failure() != null) {

@@ -2,6 +2,8 @@ package io.bumpless.engine.shadow;
 
 import static java.util.Objects.requireNonNull;
 
+import io.bumpless.engine.DueOutputs;
+import io.bumpless.engine.HeldInputs;
 import io.bumpless.engine.Instance;
 import io.bumpless.engine.Migration;
 import io.bumpless.engine.State;
@@ -9,6 +11,7 @@ import io.bumpless.engine.StateBuilder;
 import io.bumpless.model.ShadowReport;
 import io.bumpless.model.Value;
 import io.bumpless.model.ValueKind;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -18,7 +21,9 @@ import org.jspecify.annotations.Nullable;
 /** A component of a shadow run, with its own copy of the state and the statistics of its steps. */
 public final class ShadowComponent implements AutoCloseable {
   private final Instance instance;
+  private final HeldInputs heldInputs;
   private final boolean isChanged;
+  private final DueOutputs dueOutputs = new DueOutputs();
   private final Value output = new Value();
   private @Nullable State state;
   private @Nullable StateBuilder builder;
@@ -30,8 +35,10 @@ public final class ShadowComponent implements AutoCloseable {
   private long maxStepNs;
 
   /** Takes over {@code state}, which may have an older format, or is null for the initial state. */
-  public ShadowComponent(Instance instance, boolean isChanged, @Nullable State state) {
+  public ShadowComponent(
+      Instance instance, List<String> heldNames, boolean isChanged, @Nullable State state) {
     this.instance = instance;
+    heldInputs = new HeldInputs(instance.getDefinition(), heldNames);
     this.isChanged = isChanged;
     this.state = state;
     builder = state == null ? instance.createState() : null;
@@ -62,9 +69,11 @@ public final class ShadowComponent implements AutoCloseable {
   }
 
   void runStep(long tick, Value[] inputs, LongSupplier threadCpuNs) {
+    heldInputs.updateInputs(requireNonNull(state), tick, inputs);
     long startNs = threadCpuNs.getAsLong();
     instance.step(requireNonNull(state), tick, inputs, output);
     long durationNs = threadCpuNs.getAsLong() - startNs;
+    dueOutputs.recordTick(tick, instance.getDefinition().rate(), output);
     if (output.kind() != ValueKind.ABSENT && !instance.hasFailedInput()) {
       stepCount++;
       failureCount += output.kind() == ValueKind.FAILED ? 1 : 0;
@@ -73,6 +82,14 @@ public final class ShadowComponent implements AutoCloseable {
       totalStepNs += durationNs;
       maxStepNs = Math.max(maxStepNs, durationNs);
     }
+  }
+
+  boolean hasLongPeriod() {
+    return instance.getDefinition().rate().hasLongPeriod();
+  }
+
+  DueOutputs getDueOutputs() {
+    return dueOutputs;
   }
 
   /** Returns a view of the latest output. */

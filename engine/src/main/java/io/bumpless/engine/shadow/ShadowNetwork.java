@@ -108,7 +108,7 @@ public final class ShadowNetwork extends ReferenceCounted {
     for (Node node : nodes.values()) {
       Value[] inputs =
           node.inputStreamIds().stream()
-              .map(streamId -> readInput(node, streamId, live))
+              .map(streamId -> createView(readInput(node, streamId, live)))
               .toArray(Value[]::new);
       node.component().runStep(live.tick(), inputs, threadCpuNs);
     }
@@ -129,11 +129,29 @@ public final class ShadowNetwork extends ReferenceCounted {
   private Value readInput(Node node, int streamId, LiveTick live) {
     Integer producerId = node.delayedProducers().get(streamId);
     Value sealed = live.values().get(streamId);
+    ShadowComponent producer =
+        producerId == null ? null : requireNonNull(nodes.get(producerId)).component();
+    if (producer != null && producer.hasLongPeriod()) {
+      byte[] due =
+          producer.getDueOutputs().findOutput(live.tick(), firstTick, readValue(streamId, live));
+      Value value = new Value();
+      if (due != null) {
+        value.wrap(ValueKind.PRESENT, due, 0, due.length);
+      }
+      return value;
+    }
     return producerId == null
             || live.tick() == firstTick
             || (sealed != null && sealed.kind() != ValueKind.PRESENT)
         ? readValue(streamId, live)
         : requireNonNull(previousOutputs.get(producerId));
+  }
+
+  /** A step replaces its held inputs, which other components read too. */
+  private static Value createView(Value value) {
+    Value view = new Value();
+    view.wrap(value.kind(), value.array(), value.offset(), value.length());
+    return view;
   }
 
   private Value readValue(int streamId, LiveTick live) {

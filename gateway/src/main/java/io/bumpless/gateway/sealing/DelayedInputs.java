@@ -2,135 +2,138 @@ package io.bumpless.gateway.sealing;
 
 import static java.util.Objects.requireNonNull;
 
-import io.bumpless.model.Value;
+import io.bumpless.model.Timing;
+import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.GatewayAssignment.DelayedLink;
 import io.bumpless.protocol.GatewayAssignment.GroupRevision;
 import io.bumpless.protocol.SealRecord;
 import io.bumpless.protocol.StreamReport;
-import io.bumpless.protocol.StreamRoute;
-import io.bumpless.runtime.trace.EventKind;
-import io.bumpless.runtime.trace.Tracer;
-import io.bumpless.stream.Frame;
-import io.bumpless.stream.StreamHub;
-import io.bumpless.stream.Subscription;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 
 /**
- * Offers each delayed producer's output at tick t as an input of tick t + 1. Sealing it makes all
- * replicas of its consumers agree on whether it came in time.
+ * Offers each delayed producer's outputs as inputs of later ticks. Sealing them makes all replicas
+ * of their consumers agree on whether they came in time.
  */
 final class DelayedInputs {
-  private final int traceId;
-  private final StreamHub hub;
-  private final Tracer tracer;
-  private final InputCollector collector;
-  private final StalledLinks stalledLinks = new StalledLinks();
-  private final Runnable onInput;
-  private final Frame frame = new Frame();
-  private final Value value = new Value();
-  private Map<Integer, LinkReader> readersBySealedStream = new TreeMap<>();
+  private final LinkReceiver.Context context;
+  private final DecidedLog decided;
+  private Map<Integer, LinkReceiver> receiversBySealedStream = new TreeMap<>();
+  private List<SlowLinkReceiver> slowReceivers = List.of();
+  private List<GroupRevision> revisions = List.of();
 
-  DelayedInputs(int groupId, SealingContext context, Runnable onInput) {
-    traceId = LoggedInstance.getTraceId(groupId, SealRecord.Part.LINKS);
-    hub = context.hub();
-    tracer = context.environment().tracer();
-    collector = new InputCollector(context.inputBudget());
-    this.onInput = onInput;
+  /** The newest decided epoch when the receivers got their rates. */
+  private long resolvedEpoch;
+
+  DelayedInputs(int groupId, DecidedLog decided, SealingContext sealing, Runnable onInput) {
+    this.decided = decided;
+    context =
+        new LinkReceiver.Context(
+            sealing.hub(),
+            sealing.environment().tracer(),
+            LoggedInstance.getTraceId(groupId, SealRecord.Part.LINKS),
+            new InputCollector(sealing.inputBudget()),
+            new StalledLinks(),
+            onInput);
   }
 
-  /** Subscribes to the producers of {@code revisions}, and no others. */
-  void applyRevisions(List<GroupRevision> revisions) {
-    Map<Integer, LinkReader> unplanned = readersBySealedStream;
-    readersBySealedStream = new TreeMap<>();
-    for (GroupRevision revision : GroupRevision.omitRepeated(revisions)) {
-      for (DelayedLink link : revision.delayedLinks()) {
-        readersBySealedStream.computeIfAbsent(
-            link.sealedStreamId(),
-            streamId ->
-                Objects.requireNonNullElseGet(
-                    unplanned.remove(streamId), () -> new LinkReader(link)));
-      }
+  /** Subscribes to the producers of {@code newRevisions}, and no others. */
+  void applyRevisions(List<GroupRevision> newRevisions) {
+    revisions = GroupRevision.omitRepeated(newRevisions);
+    Map<Integer, LinkReceiver> unplanned = receiversBySealedStream;
+    receiversBySealedStream = new TreeMap<>();
+    for (DelayedLink link : resolveNewestLinks()) {
+      LinkReceiver receiver =
+          Objects.requireNonNullElseGet(
+              unplanned.remove(link.sealedStreamId()), () -> createReceiver(link));
+      receiver.link = link;
+      receiversBySealedStream.put(link.sealedStreamId(), receiver);
     }
-    unplanned.values().forEach(LinkReader::close);
-    readersBySealedStream.values().forEach(LinkReader::updateRoute);
+    slowReceivers =
+        receiversBySealedStream.values().stream()
+            .filter(SlowLinkReceiver.class::isInstance)
+            .map(SlowLinkReceiver.class::cast)
+            .toList();
+    unplanned.values().forEach(LinkReceiver::close);
+    receiversBySealedStream.values().forEach(LinkReceiver::updateRoute);
   }
 
   InputCollector getCollector() {
-    return collector;
+    return context.collector();
+  }
+
+  /** See {@link InputCollector#advance}. */
+  void advance(long clockTick, Timing timing) {
+    long endTick = decided.getEndTick();
+    context.collector().advance(endTick, clockTick, timing);
+    if (!slowReceivers.isEmpty() && resolvedEpoch != getDecidedEpoch()) {
+      resolveNewestLinks().forEach(link -> getReceiver(link).link = link);
+    }
+    for (SlowLinkReceiver receiver : slowReceivers) {
+      receiver.advance(endTick);
+    }
   }
 
   /**
-   * Returns true if {@code tick} should wait for {@code link}. It does not if the value has
-   * arrived, if the producer is stalled, or if it had no output before {@code activationTick}.
+   * Offers the outputs of {@code links} that are due at {@code tick}. Returns true if the tick
+   * should wait for one, as a tick of {@code epoch}.
    */
-  boolean isAwaited(DelayedLink link, long tick, long activationTick) {
-    int streamId = link.sealedStreamId();
-    return !collector.getInputs(tick).isResolved(streamId)
-        && !stalledLinks.isStalled(streamId, tick, activationTick)
-        && (tick != activationTick
-            || requireNonNull(readersBySealedStream.get(streamId)).nextTick != 0);
+  boolean awaitOutputs(List<DelayedLink> links, long tick, Epoch epoch) {
+    boolean isWaiting = false;
+    for (DelayedLink link : links) {
+      isWaiting |= getReceiver(link).awaitOutput(tick, link.rates().resolveStart(epoch), epoch);
+    }
+    return isWaiting;
   }
 
   /** Takes the values of a peer's record. A link that only the peers receive is not stalled. */
   void addPeerInputs(SealRecord links) {
-    collector.addPeerInputs(links);
+    context.collector().addPeerInputs(links);
     for (int streamId : links.streamIds()) {
-      stalledLinks.recordValue(streamId, links.tick());
+      context.stalledLinks().recordValue(streamId, links.tick());
     }
   }
 
-  /** Returns the last offered output of each link's producer. */
+  /** Returns the last received output of each link's producer. */
   List<StreamReport.Delivery> listDeliveries() {
-    return readersBySealedStream.values().stream()
-        .filter(reader -> reader.nextTick != 0)
-        .map(
-            reader ->
-                new StreamReport.Delivery(
-                    StreamReport.Delivery.DELAYED_INPUT,
-                    reader.link.producerStreamId(),
-                    reader.nextTick - 1,
-                    reader.historyHash))
+    return receiversBySealedStream.values().stream()
+        .filter(LinkReceiver::hasDelivered)
+        .map(LinkReceiver::describeDelivery)
         .toList();
   }
 
-  private final class LinkReader {
-    final DelayedLink link;
-    final Subscription subscription;
-    long nextTick;
-    int historyHash;
-    private boolean isClosed;
-
-    LinkReader(DelayedLink link) {
-      this.link = link;
-      subscription =
-          hub.subscribe(link.producerStreamId(), Subscription.Start.NEWEST, this::handleFrames);
+  /** This group learns an activation tick before the managers do. */
+  private Collection<DelayedLink> resolveNewestLinks() {
+    resolvedEpoch = getDecidedEpoch();
+    Map<Integer, DelayedLink> linksBySealedStream = new TreeMap<>();
+    for (GroupRevision revision : revisions) {
+      long number = revision.epoch().number();
+      Epoch epoch =
+          new Epoch(
+              number,
+              Math.min(revision.epoch().activationTick(), decided.getFirstTickFrom(number)));
+      revision
+          .delayedLinks()
+          .forEach(
+              link -> linksBySealedStream.put(link.sealedStreamId(), link.resolveRates(epoch)));
     }
+    return linksBySealedStream.values();
+  }
 
-    void updateRoute() {
-      subscription.setRoute(hub.getRoute(link.producerStreamId()), StreamRoute.NO_PIPELINE);
-    }
+  private long getDecidedEpoch() {
+    return decided.getEpochAt(Long.MAX_VALUE).number();
+  }
 
-    void close() {
-      isClosed = true;
-      subscription.close();
-    }
+  private LinkReceiver getReceiver(DelayedLink link) {
+    return requireNonNull(receiversBySealedStream.get(link.sealedStreamId()));
+  }
 
-    private void handleFrames() {
-      // Of a range of absent outputs, only the last can still be in time.
-      while (!isClosed
-          && subscription.readFrame(Math.max(nextTick, subscription.getFirstTick()), frame)) {
-        nextTick = frame.getEndTick();
-        frame.readValue(0, value);
-        historyHash = (int) frame.getHistoryHash(0);
-        tracer.recordEvent(EventKind.DELAYED_INPUT_RECEIVED, traceId, nextTick, link.producer());
-        stalledLinks.recordValue(link.sealedStreamId(), nextTick);
-        collector.storeInput(nextTick, link.sealedStreamId(), value);
-      }
-      subscription.release(Math.max(nextTick, subscription.getEndTick() - 1));
-      onInput.run();
-    }
+  private LinkReceiver createReceiver(DelayedLink link) {
+    return link.rates().hasLongPeriod()
+        ? new SlowLinkReceiver(context, link, decided.getEndTick())
+        : new FastLinkReceiver(context, link);
   }
 }

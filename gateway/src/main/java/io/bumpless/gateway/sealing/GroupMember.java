@@ -78,7 +78,7 @@ final class GroupMember {
     sources = new InputSources(members);
     lostSites = new LostSiteDetector(sources, lateness, context.probe());
     collector = new InputCollector(context.inputBudget());
-    delayedInputs = new DelayedInputs(groupId, context, this::requestPoll);
+    delayedInputs = new DelayedInputs(groupId, decided, context, this::requestPoll);
     consensus = new Consensus(members, decided, stored, context, this::requestPoll);
     recovery = new VoterRecovery(members, consensus, decided, timeline, stored, context);
     fetcher = new DecisionFetcher(members, decided, timeline, consensus);
@@ -296,7 +296,7 @@ final class GroupMember {
     long settledUs = Math.min(previousExpiryUs, expiryUs);
     previousExpiryUs = expiryUs;
     collector.advance(decided.getEndTick(), time.getClockTick(), timing);
-    delayedInputs.getCollector().advance(decided.getEndTick(), time.getClockTick(), timing);
+    delayedInputs.advance(time.getClockTick(), timing);
     long dueUs = starter.startTicks(settledUs, nowNs);
     if (settledUs < dueUs && dueUs <= expiryUs) {
       requestPoll();

@@ -7,6 +7,7 @@ import io.bumpless.gateway.delivery.SealedTick;
 import io.bumpless.gateway.delivery.Sealer;
 import io.bumpless.gateway.delivery.SubstationProbe;
 import io.bumpless.model.Value;
+import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.GatewayAssignment;
 import io.bumpless.protocol.GatewayAssignment.GroupRevision;
 import io.bumpless.protocol.GatewayCommand;
@@ -263,10 +264,15 @@ public final class GroupSealer implements Sealer {
     GroupMember group = getGroup(groupId);
     SealRecord sealed =
         tick < group.getTimeline().getFirstTick() ? null : group.getDecidedLog().read(tick);
-    return sealed == null
-        ? null
-        : new TickView(
-            sealed, group.getTimeline().findRevision(group.getDecidedLog().getEpochAt(tick)));
+    if (sealed == null) {
+      return null;
+    }
+    // The plan may lack the activation tick yet.
+    Epoch epoch = group.getDecidedLog().getEpochAt(tick);
+    GroupRevision revision = group.getTimeline().findRevision(epoch);
+    return new TickView(
+        sealed,
+        revision == null || revision.epoch().equals(epoch) ? revision : revision.withEpoch(epoch));
   }
 
   private void scheduleWake(long wakeNs, long nowNs) {

@@ -94,17 +94,13 @@ final class LinkStarter {
   }
 
   private boolean areResolved(long tick) {
+    boolean isWaiting = false;
     for (Epoch epoch : timeline.listPossibleEpochs(tick)) {
-      if (timeline.findRevision(epoch) == null) {
-        return false;
-      }
-      for (DelayedLink link : listLinks(epoch)) {
-        if (delayedInputs.isAwaited(link, tick, epoch.activationTick())) {
-          return false;
-        }
-      }
+      GroupRevision revision = timeline.findRevision(epoch);
+      isWaiting |=
+          revision == null || delayedInputs.awaitOutputs(revision.delayedLinks(), tick, epoch);
     }
-    return true;
+    return !isWaiting;
   }
 
   private List<DelayedLink> listLinks(Epoch epoch) {

@@ -18,8 +18,12 @@ import org.jspecify.annotations.Nullable;
  * edit is followed downstream only as far as it changes a finish.
  */
 final class StepGraph {
-  /** The components of one connected part that share a stage form a fragment. */
-  record Stage(int regionId, List<String> hosts, long finishUs) {}
+  /**
+   * The components of one connected part that share a stage form a fragment.
+   *
+   * @param slowStreamId the only component of the stage if that is slow; else 0
+   */
+  record Stage(int regionId, List<String> hosts, long finishUs, int slowStreamId) {}
 
   /** The epochs from {@code firstEpoch} to before {@code endEpoch}. */
   record Span(long firstEpoch, long endEpoch, Revision revision, Stage stage) {}
@@ -185,13 +189,16 @@ final class StepGraph {
 
   private Stage computeStage(Timeline timeline, Revision revision, long epoch) {
     long finishUs = timeline.plannedFinishUs();
+    boolean hasLongPeriod = revision.rates().hasLongPeriod();
     for (int inputId : revision.inputStreamIds()) {
       Vertex producer = vertices.get(inputId);
       Span input = producer == null ? null : producer.findSpan(epoch);
       if (input != null) {
         finishUs =
             Fragments.postponeFinish(
-                finishUs, input.stage().finishUs(), input.stage().hosts().equals(timeline.hosts()));
+                finishUs,
+                input.stage().finishUs(),
+                input.stage().hosts().equals(timeline.hosts()) && !hasLongPeriod);
       }
     }
     // Each component on a path postpones the finish by at most 1, before and after an edit.
@@ -200,6 +207,7 @@ final class StepGraph {
           "streamId=%d is in a loop of same-tick inputs in epoch=%d"
               .formatted(timeline.streamId(), epoch));
     }
-    return new Stage(timeline.regionId(), timeline.hosts(), finishUs);
+    return new Stage(
+        timeline.regionId(), timeline.hosts(), finishUs, hasLongPeriod ? timeline.streamId() : 0);
   }
 }

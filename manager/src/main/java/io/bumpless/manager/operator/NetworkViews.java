@@ -147,7 +147,8 @@ final class NetworkViews {
         definition.wcetUs(),
         totals.findSteps(componentHealth),
         componentHealth.listProblems(region),
-        delayedConsumersByProducer.getOrDefault(definition.name(), List.of()));
+        delayedConsumersByProducer.getOrDefault(definition.name(), List.of()),
+        definition.rate());
   }
 
   private RegionHealth getRegion(String name) {

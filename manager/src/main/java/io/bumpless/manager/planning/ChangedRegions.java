@@ -68,6 +68,7 @@ final class ChangedRegions {
       names.add(name);
       names.addAll(graph.getDelayedConsumers(name));
     }
+    request.diff().listRateEdits().forEach(name -> names.addAll(graph.getDelayedConsumers(name)));
     if (!request.diff().oldTiming().equals(request.diff().newTiming())) {
       request.network().substations().forEach(substation -> names.add(substation.name()));
     }

@@ -15,6 +15,7 @@ import io.bumpless.protocol.GatewayAssignment.GroupPlan;
 import io.bumpless.protocol.GatewayAssignment.GroupRevision;
 import io.bumpless.protocol.GatewayAssignment.SubstationPlan;
 import io.bumpless.protocol.GatewayReport;
+import io.bumpless.protocol.RateHistory;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -105,12 +106,12 @@ final class GroupPlanner {
   /**
    * Routes a delayed input through the group of {@code substation}, and returns its sealed stream.
    */
-  int addDelayedLink(String substation, String producer, String consumer) {
+  int addDelayedLink(String substation, String producer, RateHistory rates, String consumer) {
     String groupName = getGroupName(substation);
     DelayedLink link =
         linksByGroupAndProducer
             .computeIfAbsent(groupName, _ -> new TreeMap<>())
-            .computeIfAbsent(producer, _ -> createLink(groupName, producer));
+            .computeIfAbsent(producer, _ -> createLink(groupName, producer, rates));
     link.consumers().add(consumer);
     return link.sealedStreamId();
   }
@@ -175,16 +176,18 @@ final class GroupPlanner {
     return Math.min(timing.getTickAt(request.unixUs()), unsealedTick);
   }
 
-  private DelayedLink createLink(String groupName, String producer) {
+  /** A producer that switches between fast and slow gets a new sealed stream. */
+  private DelayedLink createLink(String groupName, String producer, RateHistory rates) {
     int producerStreamId = streamIds.get(producer);
     int sealedStreamId =
         Stream.ofNullable(runningGroups.get(groupName))
             .flatMap(group -> group.revisions().getLast().delayedLinks().stream())
             .filter(link -> link.producerStreamId() == producerStreamId)
+            .filter(link -> link.rates().hasLongPeriod() == rates.hasLongPeriod())
             .mapToInt(DelayedLink::sealedStreamId)
             .findFirst()
             .orElseGet(streamIds::allocate);
-    return new DelayedLink(producer, producerStreamId, sealedStreamId, new ArrayList<>());
+    return new DelayedLink(producer, producerStreamId, sealedStreamId, new ArrayList<>(), rates);
   }
 
   private void assignNewSubstations() {

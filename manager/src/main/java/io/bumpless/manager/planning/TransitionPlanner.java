@@ -15,7 +15,9 @@ import io.bumpless.model.analysis.Mode;
 import io.bumpless.model.placement.Placement;
 import io.bumpless.model.plan.NetworkDiff;
 import io.bumpless.model.plan.NetworkGraph;
+import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.GatewayAssignment;
+import io.bumpless.protocol.RateHistory;
 import io.bumpless.protocol.WorkerAssignment;
 import io.bumpless.protocol.api.PlanReport;
 import java.util.ArrayList;
@@ -40,6 +42,11 @@ final class TransitionPlanner {
 
   /** A change is rolled back if its state moves more slowly than this. */
   private static final long MIN_BYTES_PER_SECOND = 4 << 20;
+
+  /** A rehearsal runs a long step about five times, and shares its core with the live one. */
+  private static final int MAX_SLOW_RUN_COUNT = 16;
+
+  private static final long MAX_CHECKED_SLOW_STEP_US = 1_000_000;
 
   private final PlanRequest request;
   private final NetworkGraph graph;
@@ -100,15 +107,18 @@ final class TransitionPlanner {
     Map<String, String> regionKeysByGroup = scope.listGroups();
     List<GatewayAssignment.GroupPlan> groupPlans =
         groups.createPlans(regionKeysByGroup.keySet(), epoch);
-    List<Integer> rehearsedIds =
+    List<String> rehearsedNames =
         request.desired().findRestore(changeId).isPresent()
             ? List.of()
             : graph.findDownstream(request.profiles().keySet()).stream()
-                .map(streamIds::get)
+                .filter(this::isRehearsed)
                 .toList();
+    List<Integer> rehearsedIds = rehearsedNames.stream().map(streamIds::get).toList();
     PlanReporter reporter = new PlanReporter(request, edits);
     long timeoutUs =
-        BASE_TIMEOUT_US + reporter.getPreparedBytes() / MIN_BYTES_PER_SECOND * 1_000_000;
+        BASE_TIMEOUT_US
+            + estimateSlowRehearsalsUs(rehearsedNames)
+            + reporter.getPreparedBytes() / MIN_BYTES_PER_SECOND * 1_000_000;
     Transition transition =
         new Transition(
             changeId,
@@ -292,7 +302,8 @@ final class TransitionPlanner {
     spec.definition().inputs().forEach(input -> inputIds.add(streamIds.get(input)));
     for (String producer : spec.definition().delayedInputs()) {
       inputIds.add(
-          groups.addDelayedLink(findUpstreamSubstation(spec.name()), producer, spec.name()));
+          groups.addDelayedLink(
+              findUpstreamSubstation(spec.name()), producer, computeRates(producer), spec.name()));
     }
     DeployedComponent old = findKeptComponent(spec.name());
     boolean isRevised =
@@ -311,7 +322,8 @@ final class TransitionPlanner {
                 request.desired().lastEpoch() + 1,
                 spec.definition(),
                 inputIds,
-                spec.definition().delayedInputs().stream().filter(graph::isHeld).toList())
+                spec.definition().delayedInputs().stream().filter(graph::isHeld).toList(),
+                computeRates(spec.name()))
             : null;
     return Optional.of(
         new Transition.Edit(
@@ -322,6 +334,35 @@ final class TransitionPlanner {
             revision,
             isRevised && old != null && !request.profiles().containsKey(spec.name()),
             isRescheduled ? plannedFinishUs : 0));
+  }
+
+  /** Returns the rates of the component {@code name} once the change is applied. */
+  private RateHistory computeRates(String name) {
+    DeployedComponent old = findKeptComponent(name);
+    RateHistory rates = RateHistory.EMPTY;
+    if (old != null) {
+      WorkerAssignment.Revision running = old.revisions().getLast();
+      long activationTick = request.desired().deployment().getActivationTick(running.epoch());
+      rates = running.rates().resolveStart(new Epoch(running.epoch(), activationTick));
+    }
+    return rates.appendRate(requireNonNull(graph.findComponent(name)).definition().rate());
+  }
+
+  /** No change of a producer waits for the long steps of a slow consumer, which no cycle reads. */
+  private boolean isRehearsed(String name) {
+    ComponentSpec spec = requireNonNull(graph.findComponent(name));
+    return !spec.hasLongPeriod()
+        || spec.definition().wcetUs() <= MAX_CHECKED_SLOW_STEP_US
+        || request.profiles().containsKey(name);
+  }
+
+  /** Returns the time in which the slow components downstream of the edits can be rehearsed. */
+  private long estimateSlowRehearsalsUs(List<String> rehearsedNames) {
+    return rehearsedNames.stream()
+        .flatMap(name -> Stream.ofNullable(graph.findComponent(name)))
+        .filter(ComponentSpec::hasLongPeriod)
+        .mapToLong(spec -> MAX_SLOW_RUN_COUNT * spec.definition().wcetUs())
+        .sum();
   }
 
   private String findUpstreamSubstation(String component) {

@@ -116,6 +116,7 @@ final class ShadowScope {
               requireNonNull(member.revisions().getLast().definition()),
               isChanged(member),
               getInputIds(member),
+              member.revisions().getLast().heldInputs(),
               delayedProducers,
               sourcesByStream.get(member.streamId())));
     }

@@ -101,6 +101,7 @@ public final class ChangeOrder {
       names.add(deployment.findFirstName(names));
     }
     Set<String> replacedNames = new HashSet<>(resetNames);
+    replacedNames.addAll(edits.listRateEdits());
     Set<String> delayedProducerNames = new HashSet<>();
     for (NetworkDiff.ComponentEdit edit : edits.components()) {
       if (edit.before() == null || edit.after() == null) {

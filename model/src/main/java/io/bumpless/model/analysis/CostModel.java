@@ -31,6 +31,9 @@ public final class CostModel {
   /** Receiving the frames of one fragment, scheduling it and encoding its outputs. */
   static final long FRAGMENT_OVERHEAD_US = 2;
 
+  /** Passing a slow step to its thread, and its output back. */
+  static final long THREAD_HANDOFF_US = 50;
+
   /** Dispatching one step and computing the checksum of its output. */
   private static final long STEP_OVERHEAD_US = 1;
 

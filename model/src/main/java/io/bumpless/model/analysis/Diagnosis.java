@@ -1,5 +1,6 @@
 package io.bumpless.model.analysis;
 
+import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.NodeRole;
 import io.bumpless.model.Timing;
 import io.bumpless.model.Topology;
@@ -24,6 +25,10 @@ final class Diagnosis {
   static String describeMiss(ResponseTimes times, Mode mode) {
     CriticalPath path = times.criticalPath();
     boolean isOverloaded = times.getMaxLoadUs() > CostModel.getPeriodUs(times.timing());
+    ResponseTimes.SlowBound slow = times.slowBound();
+    if (slow != null && slow.marginUs() < 0 && !isOverloaded && times.getPathMarginUs() >= 0) {
+      return describeSlowBound(slow);
+    }
     if (path == null || isOverloaded || times.getPathMarginUs() >= 0) {
       return describeOverload(times, mode);
     }
@@ -86,6 +91,18 @@ final class Diagnosis {
         : Optional.of(
             "a fault may cost cycles, because utilization is above %d%% on %s; add workers or lower wcet_us"
                 .formatted(CostModel.MAX_UTILIZATION_PERCENT, abbreviateList(workers, ", ")));
+  }
+
+  private static String describeSlowBound(ResponseTimes.SlowBound slow) {
+    ComponentDefinition component = slow.component();
+    return "the output of the slow component %s can take %s on %s, and latency_ticks=%d allows %s; raise latency_ticks and period_ticks, lower wcet_us=%d, give the slow components of that worker different phase_ticks, or add workers"
+        .formatted(
+            component.name(),
+            formatDuration(slow.arrivalUs()),
+            slow.worker(),
+            component.rate().latencyTicks(),
+            formatDuration(slow.arrivalUs() + slow.marginUs()),
+            component.wcetUs());
   }
 
   private static String describeOverload(ResponseTimes times, Mode mode) {

@@ -20,6 +20,9 @@ final class Job extends WorkerSchedule.Work {
   /** When the sealed tick has reached the worker. */
   final long sealedInputUs;
 
+  /** For a slow component, the time from {@link #finishUs} to the end of its step. */
+  long slowResponseUs;
+
   /** The producer whose output arrives last. */
   @Nullable Job criticalSource;
 
@@ -95,7 +98,7 @@ final class Job extends WorkerSchedule.Work {
 
   /** Returns the end of the slice that contains the last step. */
   long getSentUs() {
-    return finishUs + worker.getSliceRemainderUs(fragment.lastWcetUs);
+    return finishUs + slowResponseUs + worker.getSliceRemainderUs(fragment.lastWcetUs);
   }
 
   /** Returns jobs on the same worker that cannot start before this one has finished. */

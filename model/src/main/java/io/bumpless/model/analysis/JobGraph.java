@@ -44,6 +44,7 @@ final class JobGraph {
   private final List<List<Job>> batches = new ArrayList<>();
 
   private final List<ReplicatedFragment> fragments = new ArrayList<>();
+  private final List<ReplicatedFragment> slowFragments = new ArrayList<>();
   private final CostModel costs;
   private final Timing timing;
   private final Map<String, Mode.Task> otherTasks;
@@ -66,6 +67,10 @@ final class JobGraph {
 
   ReplicatedFragment getFragment(String component) {
     return requireNonNull(fragmentsByComponent.get(component));
+  }
+
+  List<ReplicatedFragment> getSlowFragments() {
+    return slowFragments;
   }
 
   /** Returns true if a job waits for a quorum of an input, so that a lost worker can delay it. */
@@ -116,7 +121,12 @@ final class JobGraph {
       hostSets.add(hosts);
       tasksByName.put(task.name(), task);
       steps.add(
-          new Fragments.Step(task.name(), task.inputs(), hosts.names, task.plannedFinishUs()));
+          new Fragments.Step(
+              task.name(),
+              task.inputs(),
+              hosts.names,
+              task.plannedFinishUs(),
+              task.spec().hasLongPeriod()));
     }
     boolean isPipelined = Replication.isPipelined(hostSets.stream().map(Hosts::replicas).toList());
     // A lost gateway delays only its own zone, which is no worse than the loss of that zone.
@@ -150,6 +160,9 @@ final class JobGraph {
   private void addFragment(
       ReplicatedFragment fragment, boolean isPipelined, boolean isGatewayLost) {
     fragments.add(fragment);
+    if (fragment.steps.getFirst().spec().hasLongPeriod()) {
+      slowFragments.add(fragment);
+    }
     fragment.producers.addAll(findProducers(fragment));
     getHosts(fragment.steps.getFirst())
         .indexes

@@ -2,6 +2,7 @@ package io.bumpless.model.analysis;
 
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
+import io.bumpless.model.StepRate;
 import io.bumpless.model.SubstationSpec;
 import io.bumpless.model.Timing;
 import io.bumpless.model.plan.Fragments;
@@ -54,8 +55,13 @@ public record Mode(Timing timing, List<SubstationSpec> substations, List<Task> t
       return spec.definition().inputs();
     }
 
+    /** Returns its time on the event loop, which a slow component only passes the ticks on. */
     public long wcetUs() {
-      return spec.definition().wcetUs();
+      return spec.hasLongPeriod() ? 1 : spec.definition().wcetUs();
+    }
+
+    public StepRate rate() {
+      return spec.definition().rate();
     }
 
     public Task withHosts(List<String> newHosts) {
@@ -70,15 +76,16 @@ public record Mode(Timing timing, List<SubstationSpec> substations, List<Task> t
       return plannedFinishUs == other.plannedFinishUs && hosts.equals(other.hosts);
     }
 
-    /** Returns true if both have one name, replica count and list of inputs. */
+    /** Returns true if both have one name, replica count, rate and list of inputs. */
     boolean hasSameEdges(Task other) {
       return name().equals(other.name())
           && spec.replicas() == other.spec.replicas()
+          && rate().equals(other.rate())
           && inputs().equals(other.inputs());
     }
 
     public Fragments.Step toStep() {
-      return new Fragments.Step(name(), inputs(), hosts, plannedFinishUs);
+      return new Fragments.Step(name(), inputs(), hosts, plannedFinishUs, spec.hasLongPeriod());
     }
 
     /** Returns this task on as many of {@code hostList} as it has replicas. */
@@ -104,7 +111,8 @@ public record Mode(Timing timing, List<SubstationSpec> substations, List<Task> t
     private boolean demandsAtMost(@Nullable Task other) {
       return other != null
           && spec.replicas() <= other.spec.replicas()
-          && wcetUs() <= other.wcetUs()
+          && spec.definition().wcetUs() <= other.spec.definition().wcetUs()
+          && rate().equals(other.rate())
           && plannedFinishUs == other.plannedFinishUs
           && Collections.indexOfSubList(other.hosts, hosts) == 0
           && (inputs().equals(other.inputs()) || Set.copyOf(other.inputs()).containsAll(inputs()));

@@ -2,6 +2,7 @@ package io.bumpless.model.analysis;
 
 import static java.util.Objects.requireNonNull;
 
+import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.SubstationSpec;
 import io.bumpless.model.Timing;
 import io.bumpless.model.Topology;
@@ -87,7 +88,7 @@ final class ModeAnalysis {
       if (!task.hasSameSchedule(known) || !task.hasSameEdges(known)) {
         return false;
       }
-      if (task.wcetUs() != known.wcetUs()) {
+      if (task.spec().definition().wcetUs() != known.spec().definition().wcetUs()) {
         retimedTasks.add(task);
       }
     }
@@ -129,6 +130,7 @@ final class ModeAnalysis {
       // Within pipelines, a lost worker changes only which copies of a command count.
       if (worst == null || graph.hasVotedInputs()) {
         isConverged = graph.computeBounds(overlap, faultyZones);
+        SlowSchedule.computeBounds(graph.getSlowFragments(), mode.timing());
         long periodUs = CostModel.getPeriodUs(mode.timing());
         for (WorkerSchedule worker : graph.workers.values()) {
           backlogEndsUs.merge(worker.name, worker.getLastFinishUs() - periodUs, Math::max);
@@ -190,6 +192,24 @@ final class ModeAnalysis {
         last == null
             ? null
             : CriticalPath.trace(timing, lastSubstation, costs.getSealedUs(timing), last);
-    return new ResponseTimes(timing, margins, loadsUs, isConverged, path);
+    ResponseTimes.SlowBound slowest = null;
+    for (ReplicatedFragment fragment : graph.getSlowFragments()) {
+      ResponseTimes.SlowBound bound = boundSlowOutput(fragment, faultyZones);
+      margins.add(new ResponseTimes.Margin(List.of(bound.component().name()), bound.marginUs()));
+      slowest = ResponseTimes.SlowBound.chooseWorse(slowest, bound);
+    }
+    return new ResponseTimes(timing, margins, loadsUs, isConverged, path, slowest);
+  }
+
+  /** Gateways wait for a slow output as for any delayed input: until its tick's input wait ends. */
+  private ResponseTimes.SlowBound boundSlowOutput(
+      ReplicatedFragment fragment, Predicate<String> faultyZones) {
+    ComponentDefinition definition = fragment.steps.getFirst().spec().definition();
+    ReplicatedFragment.Copy copy =
+        fragment.findDecidingCopy(job -> costs.getDeliveryUs(job.worker.zone), faultyZones);
+    long limitUs =
+        mode.timing().getStartUs(definition.rate().latencyTicks()) + mode.timing().inputWaitUs();
+    return new ResponseTimes.SlowBound(
+        definition, copy.source().worker.name, copy.arrivalUs(), limitUs - copy.arrivalUs());
   }
 }

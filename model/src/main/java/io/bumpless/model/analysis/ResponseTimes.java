@@ -1,5 +1,6 @@
 package io.bumpless.model.analysis;
 
+import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.Timing;
 import java.util.Collections;
 import java.util.HashMap;
@@ -13,34 +14,48 @@ import org.jspecify.annotations.Nullable;
 /**
  * The result of {@link ResponseTimeAnalysis}.
  *
- * @param margins one or more for each substation, of which the least counts
+ * @param margins one or more for each substation and slow component, of which the least counts
  * @param loadsUs by worker, the stepping time per tick
  * @param isConverged false if the bounds kept growing; like those of an overloaded worker, they
  *     then cover only the first ticks
  * @param criticalPath of the substation with the least margin; null without substations
+ * @param slowBound that of the slow component with the least margin; null without any
  */
 record ResponseTimes(
     Timing timing,
     List<Margin> margins,
     SortedMap<String, Long> loadsUs,
     boolean isConverged,
-    @Nullable CriticalPath criticalPath) {
-  /** The deadline minus the bound on the cycles of {@code substations}. */
-  record Margin(List<String> substations, long marginUs) {}
+    @Nullable CriticalPath criticalPath,
+    @Nullable SlowBound slowBound) {
 
-  /** Returns the least margin of each substation. */
+  /** The time from the start of a release tick until the gateways have a slow output. */
+  record SlowBound(ComponentDefinition component, String worker, long arrivalUs, long marginUs) {
+    static @Nullable SlowBound chooseWorse(@Nullable SlowBound first, @Nullable SlowBound second) {
+      return first == null || (second != null && second.marginUs < first.marginUs) ? second : first;
+    }
+  }
+
+  /** The deadline minus the bound on the cycles of substations, or on a slow output. */
+  record Margin(List<String> names, long marginUs) {}
+
+  /** Returns the least margin of each substation and slow component. */
   Map<String, Long> indexMarginsUs() {
     Map<String, Long> marginsUs = new HashMap<>();
     for (Margin margin : margins) {
-      margin.substations.forEach(name -> marginsUs.merge(name, margin.marginUs, Math::min));
+      margin.names.forEach(name -> marginsUs.merge(name, margin.marginUs, Math::min));
     }
     return marginsUs;
   }
 
-  /** Returns the least margin of any cycle, or an overloaded worker's deficit if that is less. */
+  /**
+   * Returns the least margin of any cycle, or the deficit of a worker or slow component if that is
+   * less.
+   */
   long getMarginUs() {
     long idleUs = CostModel.getPeriodUs(timing) - getMaxLoadUs();
-    return idleUs < 0 ? Math.min(idleUs, getPathMarginUs()) : getPathMarginUs();
+    long spareUs = slowBound == null ? idleUs : Math.min(idleUs, slowBound.marginUs);
+    return spareUs < 0 ? Math.min(spareUs, getPathMarginUs()) : getPathMarginUs();
   }
 
   long getPathMarginUs() {
@@ -85,6 +100,7 @@ record ResponseTimes(
         Stream.concat(margins.stream(), other.margins.stream()).toList(),
         worstLoadsUs,
         isConverged && other.isConverged,
-        worse.criticalPath);
+        worse.criticalPath,
+        SlowBound.chooseWorse(slowBound, other.slowBound));
   }
 }

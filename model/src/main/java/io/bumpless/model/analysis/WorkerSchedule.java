@@ -235,7 +235,8 @@ final class WorkerSchedule {
     }
   }
 
-  private long getDurationUs(long costUs) {
+  /** Returns how long steps of {@code costUs} take on this worker. */
+  long getDurationUs(long costUs) {
     return isPreparing ? CostModel.addPreparationLoad(costUs) : costUs;
   }
 

@@ -5,6 +5,7 @@ import io.bumpless.model.ComponentDefinition.FailedInputPolicy;
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
 import io.bumpless.model.Sha256;
+import io.bumpless.model.StepRate;
 import io.bumpless.model.SubstationSpec;
 import io.bumpless.model.Timing;
 import io.bumpless.model.validation.NetworkError;
@@ -134,25 +135,40 @@ final class NetworkReader {
         "nodes",
         "params",
         "on_failed_input",
-        "step_when_absent");
+        "step_when_absent",
+        "period_ticks",
+        "phase_ticks",
+        "latency_ticks");
     SortedMap<String, String> params = new TreeMap<>();
     for (String key : entry.get("params").getKeys()) {
       params.put(key, entry.get("params").get(key).getTextOrJson());
     }
     ComponentDefinition definition =
         new ComponentDefinition(
-            entry.get("name").getString(),
-            entry.get("type").getString(),
-            readArtifact(entry.get("artifact")),
-            entry.get("version").getString(),
-            entry.get("inputs").getStrings(),
-            entry.get("delayed_inputs").getStrings(),
-            entry.get("wcet_us").getLong(1, NetworkLimits.MAX_DURATION_US),
-            Collections.unmodifiableSortedMap(params),
-            entry.get("on_failed_input").getEnum(FailedInputPolicy.FAIL),
-            entry.get("step_when_absent").getBoolean(false));
+                entry.get("name").getString(),
+                entry.get("type").getString(),
+                readArtifact(entry.get("artifact")),
+                entry.get("version").getString(),
+                entry.get("inputs").getStrings(),
+                entry.get("delayed_inputs").getStrings(),
+                entry.get("wcet_us").getLong(1, NetworkLimits.MAX_DURATION_US),
+                Collections.unmodifiableSortedMap(params),
+                entry.get("on_failed_input").getEnum(FailedInputPolicy.FAIL),
+                entry.get("step_when_absent").getBoolean(false))
+            .withRate(readRate(entry));
     int replicas = entry.get("replicas").getInt(1, NetworkLimits.MAX_REPLICAS, defaultReplicas);
     return new ComponentSpec(definition, replicas, entry.get("nodes").getStrings());
+  }
+
+  private static StepRate readRate(Entry entry) {
+    int maxTicks = NetworkLimits.MAX_PERIOD_TICKS;
+    int periodTicks = entry.get("period_ticks").getInt(1, maxTicks, 1);
+    StepRate rate =
+        new StepRate(
+            periodTicks,
+            entry.get("phase_ticks").getInt(0, maxTicks, 0),
+            entry.get("latency_ticks").getInt(1, maxTicks, periodTicks));
+    return rate.equals(StepRate.EVERY_TICK) ? StepRate.EVERY_TICK : rate;
   }
 
   private @Nullable String readArtifact(Entry entry) {

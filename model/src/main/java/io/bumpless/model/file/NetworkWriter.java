@@ -3,6 +3,7 @@ package io.bumpless.model.file;
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
+import io.bumpless.model.StepRate;
 import io.bumpless.model.SubstationSpec;
 import io.bumpless.model.Timing;
 import java.io.IOException;
@@ -100,6 +101,10 @@ public final class NetworkWriter {
     fields.put("inputs", definition.inputs());
     putUnlessDefault(fields, "delayed_inputs", definition.delayedInputs(), List.of());
     fields.put("wcet_us", definition.wcetUs());
+    StepRate rate = definition.rate();
+    putUnlessDefault(fields, "period_ticks", rate.periodTicks(), 1);
+    putUnlessDefault(fields, "phase_ticks", rate.phaseTicks(), 0);
+    putUnlessDefault(fields, "latency_ticks", rate.latencyTicks(), rate.periodTicks());
     putUnlessDefault(fields, "replicas", component.replicas(), NetworkReader.DEFAULT_REPLICAS);
     putUnlessDefault(fields, "nodes", component.nodes(), List.of());
     putUnlessDefault(fields, "params", definition.params(), Map.of());

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -110,7 +111,13 @@ public record Placement(Topology topology, Set<String> eligibleWorkers, Set<Stri
                 (double) sumReplicaLoadsUs(region) / totalLoadUs);
       }
     }
-    return collectTasks(mode, placements);
+    Set<String> newNames =
+        mode.tasks().stream()
+            .filter(task -> task.hosts().isEmpty())
+            .map(Mode.Task::name)
+            .collect(Collectors.toSet());
+    return SlowPlacement.spreadTasks(
+        this, collectTasks(mode, placements), task -> newNames.contains(task.name()));
   }
 
   /** Gives planned finishes to the regions of {@code names}, and moves nothing. */
@@ -140,14 +147,24 @@ public record Placement(Topology topology, Set<String> eligibleWorkers, Set<Stri
     if (tasks.isEmpty() || pool.getEligibleWorkers().isEmpty()) {
       return mode;
     }
+    Set<String> movableNames =
+        tasks.stream()
+            .filter(
+                task ->
+                    task.hosts().isEmpty()
+                        || (isMovable(task, names) && task.stateBytes() < maxStateBytes))
+            .map(Mode.Task::name)
+            .collect(Collectors.toSet());
     RegionPlacement placement = new RegionPlacement(pool, tasks);
     placement.scheduleTasks(
         new CostModel(topology),
         mode,
         task ->
-            task.hosts().isEmpty() || (isMovable(task, names) && task.stateBytes() < maxStateBytes),
+            task.hosts().isEmpty()
+                || (movableNames.contains(task.name()) && !task.spec().hasLongPeriod()),
         (double) sumReplicaLoadsUs(tasks) / sumReplicaLoadsUs(mode.tasks()));
-    return collectTasks(mode, List.of(placement));
+    return SlowPlacement.spreadTasks(
+        this, collectTasks(mode, List.of(placement)), task -> movableNames.contains(task.name()));
   }
 
   /** Moves replicas to workers that have far less load than the others. */

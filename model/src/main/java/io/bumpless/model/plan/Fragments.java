@@ -28,8 +28,20 @@ public final class Fragments {
    * @param inputs same-tick inputs; a name that is not a step is a sealed input
    * @param hosts compared as a set
    * @param plannedFinishUs from the seal to the end of its fragment, in the planned schedule
+   * @param hasLongPeriod true for a slow component, which is a fragment of its own
    */
-  public record Step(String name, List<String> inputs, List<String> hosts, long plannedFinishUs) {}
+  public record Step(
+      String name,
+      List<String> inputs,
+      List<String> hosts,
+      long plannedFinishUs,
+      boolean hasLongPeriod) {
+
+    /** Creates a step of every tick. */
+    public Step(String name, List<String> inputs, List<String> hosts, long plannedFinishUs) {
+      this(name, inputs, hosts, plannedFinishUs, false);
+    }
+  }
 
   /**
    * Steps with the same hosts, in execution order.
@@ -39,13 +51,14 @@ public final class Fragments {
    */
   public record Fragment(List<Step> steps, long priority) {}
 
-  private record Key(long finishUs, Set<String> hosts) {}
+  /** {@code slowName} is empty for the steps of every tick. */
+  private record Key(long finishUs, Set<String> hosts, String slowName) {}
 
   private Fragments() {}
 
   /** Returns the finish of a step that is planned for {@code finishUs}, given one of its inputs. */
-  public static long postponeFinish(long finishUs, long inputFinishUs, boolean hasSameHosts) {
-    return Math.max(finishUs, inputFinishUs + (hasSameHosts ? 0 : 1));
+  public static long postponeFinish(long finishUs, long inputFinishUs, boolean mayShareFragment) {
+    return Math.max(finishUs, inputFinishUs + (mayShareFragment ? 0 : 1));
   }
 
   /**
@@ -64,10 +77,12 @@ public final class Fragments {
       for (String input : step.inputs) {
         Key producer = keysByName.get(input);
         if (producer != null) {
-          finishUs = postponeFinish(finishUs, producer.finishUs, producer.hosts.equals(hosts));
+          finishUs =
+              postponeFinish(
+                  finishUs, producer.finishUs, producer.hosts.equals(hosts) && !step.hasLongPeriod);
         }
       }
-      Key key = new Key(finishUs, hosts);
+      Key key = new Key(finishUs, hosts, step.hasLongPeriod ? step.name : "");
       keysByName.put(step.name, key);
       fragments
           .computeIfAbsent(key, _ -> new Fragment(new ArrayList<>(), -key.finishUs))

@@ -72,6 +72,18 @@ public record NetworkDiff(
                         && edit.before().hasSameInputs(edit.after()));
   }
 
+  /** Returns the components that stay, with another period, phase or latency. */
+  public List<String> listRateEdits() {
+    return components.stream()
+        .filter(
+            edit ->
+                edit.before() != null
+                    && edit.after() != null
+                    && !edit.before().definition().rate().equals(edit.after().definition().rate()))
+        .map(ComponentEdit::name)
+        .toList();
+  }
+
   /** Returns true if both edit the timing, or one component or substation. */
   public boolean editsSameEntry(NetworkDiff other) {
     return (!oldTiming.equals(newTiming) && !other.oldTiming.equals(other.newTiming))

@@ -3,6 +3,7 @@ package io.bumpless.model.validation;
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
+import io.bumpless.model.StepRate;
 import io.bumpless.model.SubstationSpec;
 import io.bumpless.model.Timing;
 import io.bumpless.model.plan.NetworkDiff;
@@ -47,7 +48,7 @@ public final class NetworkValidator {
 
   /** Like {@link #validate}, for the result of {@code edits} in a valid network. */
   public static List<String> validateEdited(Network network, NetworkDiff edits) {
-    if (!edits.keepsEdges()) {
+    if (!edits.keepsEdges() || !edits.listRateEdits().isEmpty()) {
       return validate(network);
     }
     NetworkValidator validator = new NetworkValidator(network);
@@ -109,6 +110,12 @@ public final class NetworkValidator {
       checkName("group", substation.group());
     }
     checkComponentExists("command_from", substation.commandFrom());
+    if (hasLongPeriod(substation.commandFrom())) {
+      addError(
+          "command_from",
+          "%1$s is slow (period_ticks is above 1), and has no output at most ticks; name a component with period_ticks: 1 and delayed_inputs: [%1$s] instead"
+              .formatted(substation.commandFrom()));
+    }
   }
 
   private void checkDefinition(ComponentDefinition definition) {
@@ -126,6 +133,11 @@ public final class NetworkValidator {
     for (String input : definition.inputs()) {
       if (!substationNames.contains(input) && !componentIndexes.containsKey(input)) {
         addError("inputs", "unknown component or substation " + input);
+      } else if (hasLongPeriod(input)) {
+        addError(
+            "inputs",
+            input
+                + " is slow (period_ticks is above 1), so no step can wait for it; list it in delayed_inputs instead, which holds its newest output");
       }
     }
     definition.delayedInputs().forEach(input -> checkComponentExists("delayed_inputs", input));
@@ -138,10 +150,32 @@ public final class NetworkValidator {
     checkName("type", definition.type());
     checkName("version", definition.version());
     checkRange("wcet_us", definition.wcetUs(), NetworkLimits.MAX_DURATION_US);
+    checkRate(definition.rate());
     String sha256 = definition.artifactSha256();
     if (sha256 != null && !sha256.matches("[0-9a-f]{64}")) {
       addError("artifact", "the SHA-256 must be 64 lowercase hexadecimal digits");
     }
+  }
+
+  private void checkRate(StepRate rate) {
+    checkRange("period_ticks", rate.periodTicks(), NetworkLimits.MAX_PERIOD_TICKS);
+    if (rate.phaseTicks() < 0 || rate.phaseTicks() >= rate.periodTicks()) {
+      addError(
+          "phase_ticks",
+          "the value is %d; expected 0 to %d, which is period_ticks - 1"
+              .formatted(rate.phaseTicks(), rate.periodTicks() - 1));
+    }
+    if (rate.latencyTicks() < 1 || rate.latencyTicks() > rate.periodTicks()) {
+      addError(
+          "latency_ticks",
+          "the value is %d; expected 1 to %d, which is period_ticks"
+              .formatted(rate.latencyTicks(), rate.periodTicks()));
+    }
+  }
+
+  private boolean hasLongPeriod(String name) {
+    Integer componentIndex = componentIndexes.get(name);
+    return componentIndex != null && network.components().get(componentIndex).hasLongPeriod();
   }
 
   private void checkPlacement(ComponentSpec component) {

@@ -1,5 +1,6 @@
 package io.bumpless.node.http;
 
+import io.bumpless.model.StepRate;
 import io.bumpless.model.Network;
 import io.bumpless.model.NodeRole;
 import io.bumpless.model.Timing;
@@ -233,8 +234,6 @@ final class FakeManager {
             hosts,
             8,
             5000,
-            steps,
-            List.of(),
-            List.of()));
+            steps, List.of(), List.of(), StepRate.EVERY_TICK));
   }
 }

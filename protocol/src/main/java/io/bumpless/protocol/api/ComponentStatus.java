@@ -1,5 +1,6 @@
 package io.bumpless.protocol.api;
 
+import io.bumpless.model.StepRate;
 import java.util.List;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +24,8 @@ public record ComponentStatus(
     long wcetUs,
     @Nullable Steps steps,
     List<Problem> problems,
-    List<String> delayedConsumers) {
+    List<String> delayedConsumers,
+    StepRate rate) {
 
   /**
    * The times are those of the slowest replica in the last few seconds. The counts are sums over

@@ -10,9 +10,11 @@ import io.bumpless.model.Timing;
 import io.bumpless.protocol.GatewayAssignment;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 
@@ -91,6 +93,16 @@ public record NetworkHistory(
         firstTick,
         components.stream().filter(componentFilter).toList(),
         groups.stream().filter(groupFilter).toList());
+  }
+
+  /** Like {@link Network#findHeldNames}, also with the slow producers of other regions. */
+  public Set<String> findHeldNames() {
+    Set<String> names = new HashSet<>(toNetwork().findHeldNames());
+    groups.stream()
+        .flatMap(group -> group.delayedLinks().stream())
+        .filter(link -> link.rates().hasLongPeriod())
+        .forEach(link -> names.add(link.producer()));
+    return names;
   }
 
   /** Returns every version as one network, which is valid if they all ran at one tick. */

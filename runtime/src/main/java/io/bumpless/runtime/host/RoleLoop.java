@@ -9,12 +9,17 @@ import io.bumpless.runtime.Scheduler;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedTransferQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -49,6 +54,8 @@ final class RoleLoop implements Scheduler {
   private final CycleLoop eventLoop;
   private final CompletableFuture<Void> termination;
   private final Map<Lane, ExecutorService> lanes = new EnumMap<>(Lane.class);
+  private final Deque<PreemptibleThread> idleThreads = new ArrayDeque<>();
+  private final Set<ExecutorService> preemptibleExecutors = ConcurrentHashMap.newKeySet();
   private final Runnable turnFinisher = this::finishTurn;
   private @Nullable Role role;
   private Runnable flusher = () -> {};
@@ -126,6 +133,24 @@ final class RoleLoop implements Scheduler {
   }
 
   @Override
+  public Preemptible startPreemptible(Runnable task, Runnable onCompletion) {
+    PreemptibleThread thread = idleThreads.isEmpty() ? new PreemptibleThread() : idleThreads.pop();
+    preemptibleExecutors.add(thread.getExecutor());
+    Consumer<Object> finisher =
+        _ -> {
+          if (thread.isReusable()) {
+            idleThreads.push(thread);
+          } else {
+            thread.getExecutor().shutdown();
+            preemptibleExecutors.remove(thread.getExecutor());
+          }
+          onCompletion.run();
+        };
+    thread.getExecutor().execute(() -> runTask(Executors.callable(task, task), finisher));
+    return thread;
+  }
+
+  @Override
   public void runDetachable(long cpuLimitNs, Runnable task, Runnable onDetachedCompletion) {
     if (!eventLoop.runDetachable(cpuLimitNs, task)) {
       enqueueAction(onDetachedCompletion);
@@ -135,6 +160,7 @@ final class RoleLoop implements Scheduler {
 
   /** Waits for the running task of each lane. Call it after the event loop has stopped. */
   void stopLanes(Duration timeout) throws InterruptedException {
+    preemptibleExecutors.forEach(ExecutorService::shutdown);
     lanes.values().forEach(ExecutorService::shutdown);
     for (ExecutorService lane : lanes.values()) {
       if (!lane.awaitTermination(timeout.toNanos(), TimeUnit.NANOSECONDS)) {

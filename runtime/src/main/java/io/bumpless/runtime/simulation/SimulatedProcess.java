@@ -33,6 +33,10 @@ final class SimulatedProcess implements Scheduler, Clock, Transport {
   private @Nullable Role role;
   private long busyUntilNs;
   private long cpuNs;
+
+  /** What the running task has charged off the event loop. */
+  private long taskCpuNs;
+
   private int stallCount;
   private boolean isOnEventLoop;
   private boolean isPaused;
@@ -105,6 +109,21 @@ final class SimulatedProcess implements Scheduler, Clock, Transport {
         effectDelayNs + halfNs, () -> runInTurn(() -> onCompletion.accept(result.getFirst())));
   }
 
+  /** Without a step time factor, a task takes a random part of what it charges. */
+  @Override
+  public Preemptible startPreemptible(Runnable task, Runnable onCompletion) {
+    double factor = node.getStepTimeFactor() == 0 ? random.nextDouble() : node.getStepTimeFactor();
+    SimulatedTask timed = new SimulatedTask(simulation, () -> cpuNs, () -> runInTurn(onCompletion));
+    Action effect =
+        () -> {
+          taskCpuNs = 0;
+          task.run();
+          timed.start(Math.round(taskCpuNs * factor));
+        };
+    simulation.schedule(getBusyNs() + 1, () -> runTask(effect));
+    return timed;
+  }
+
   @Override
   public long getUnixUs() {
     return simulation.getUnixUs() + getBusyNs() / 1000 + node.getClockOffsetUs();
@@ -122,6 +141,7 @@ final class SimulatedProcess implements Scheduler, Clock, Transport {
 
   @Override
   public void chargeCpu(long durationNs) {
+    taskCpuNs += durationNs;
     occupyEventLoop(Math.round(durationNs * node.getStepTimeFactor()));
   }
 

@@ -3,6 +3,7 @@ package io.bumpless.worker.fragment;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.model.ComponentDefinition;
+import io.bumpless.model.StepRate;
 import io.bumpless.protocol.WorkerAssignment;
 import io.bumpless.runtime.trace.EventKind;
 import io.bumpless.runtime.trace.Tracer;
@@ -41,6 +42,10 @@ public final class Fragment extends Job {
   private final long newestRevisionEpoch;
   private final long wcetUs;
   private final boolean stepsWhenAbsent;
+
+  /** A slow component is a fragment of its own. */
+  private final StepRate rate;
+
   private WorkerAssignment.FragmentPlan plan;
   private FragmentInputs inputs;
 
@@ -83,7 +88,8 @@ public final class Fragment extends Job {
         revisions.stream().mapToLong(ReplicaRevision::getEpoch).max().orElseThrow();
     List<ComponentDefinition> definitions =
         revisions.stream().map(revision -> requireNonNull(revision.getDefinition())).toList();
-    wcetUs = definitions.stream().mapToLong(ComponentDefinition::wcetUs).sum();
+    wcetUs = definitions.stream().mapToLong(ComponentDefinition::computeMeanStepUs).sum();
+    rate = definitions.getFirst().rate();
     stepsWhenAbsent = definitions.stream().anyMatch(ComponentDefinition::stepWhenAbsent);
     inputs = subscribe(predecessor == null ? null : predecessor.inputs.set);
   }
@@ -106,7 +112,12 @@ public final class Fragment extends Job {
   public boolean checkProgress() {
     boolean hasStepped = nextTick != lastCheckedTick;
     lastCheckedTick = nextTick;
-    return isLive && hasStepped;
+    return isLive && (hasStepped || (isInSlowStep() && getBacklogTicks() <= maxLiveBacklogTicks));
+  }
+
+  /** Returns true while a slow component steps, which may take many ticks. */
+  public boolean isInSlowStep() {
+    return isStepping && rate.hasLongPeriod();
   }
 
   /** Returns true between the start of a tick and its end. */
@@ -114,7 +125,7 @@ public final class Fragment extends Job {
     return isStepping;
   }
 
-  /** Returns the declared time of one tick. */
+  /** Returns the mean declared time of one tick. */
   public long getWcetUs() {
     return wcetUs;
   }
@@ -155,7 +166,8 @@ public final class Fragment extends Job {
     EpochTable epochs = services.epochs();
     long haltTick = replicas[0].getPlan().getHaltTick();
     endTick = Math.min(epochs.getActivationTick(plan.endEpoch()) - 1, haltTick) + 1;
-    maxLiveBacklogTicks = 2 + epochs.getTiming().countTicks(epochs.getTiming().deadlineUs());
+    maxLiveBacklogTicks =
+        2 + rate.countSlackTicks() + epochs.getTiming().countTicks(epochs.getTiming().deadlineUs());
     if (nextTick == Replica.UNKNOWN_TICK) {
       nextTick = epochs.getActivationTick(plan.firstEpoch());
       seekInputs(inputs.set);
@@ -190,6 +202,11 @@ public final class Fragment extends Job {
   }
 
   @Override
+  protected StepRate getRate() {
+    return rate;
+  }
+
+  @Override
   protected boolean isLive() {
     return !host.isTemporary() && (program == null ? areReplicasLive() : isLive);
   }
@@ -209,7 +226,7 @@ public final class Fragment extends Job {
     }
     if (isClosed
         || nextTick >= endTick
-        || !host.mayStartTick(this, isLive() && !isOnProbation())
+        || !host.mayStartTick(this, isLive() && !isOnProbation() && !rate.hasLongPeriod())
         || host.isRetryDeferred(this)
         || (host.isTemporary() && outputs != null && outputs.isFull())) {
       return false;
@@ -234,7 +251,7 @@ public final class Fragment extends Job {
 
   @Override
   protected long getNextStepNs() {
-    return requireNonNull(program).getNextStepNs();
+    return rate.hasLongPeriod() ? 0 : requireNonNull(program).getNextStepNs();
   }
 
   @Override
@@ -335,11 +352,14 @@ public final class Fragment extends Job {
     }
   }
 
+  /** No cycle waits for a slow component, whose times would make its worker look late. */
   private void traceEvent(EventKind kind, long fromTick, long toTick) {
-    services
-        .environment()
-        .tracer()
-        .recordRange(kind, firstStreamId, fromTick, toTick, Tracer.NO_PEER);
+    if (!rate.hasLongPeriod()) {
+      services
+          .environment()
+          .tracer()
+          .recordRange(kind, firstStreamId, fromTick, toTick, Tracer.NO_PEER);
+    }
   }
 
   /** Each step must run the revision that belongs to the epoch of its inputs. */
@@ -355,6 +375,9 @@ public final class Fragment extends Job {
    */
   private long limitRange(long rangeEndTick) {
     long lastTick = stepsWhenAbsent ? nextTick : Math.min(rangeEndTick, endTick) - 1;
+    if (rate.hasLongPeriod()) {
+      lastTick = Math.clamp(rate.findReleaseTick(nextTick) - 1, nextTick, lastTick);
+    }
     long checkpointTick = host.getPlan().checkpoints().getLastTick(lastTick);
     lastTick = checkpointTick >= nextTick ? checkpointTick : lastTick;
     return Math.min(lastTick, requireNonNull(cursor).findFirstImageTick()) + 1;
@@ -398,9 +421,12 @@ public final class Fragment extends Job {
         .allMatch(replica -> replica.getReplicaState() == ReplicaState.LIVE);
   }
 
+  /** A consumer that is added later gets a slow output that is not due yet. */
   private int[] findExportedSlots() {
     return IntStream.range(0, replicas.length)
-        .filter(slot -> host.isTemporary() || replicas[slot].getPlan().isExported())
+        .filter(
+            slot ->
+                host.isTemporary() || rate.hasLongPeriod() || replicas[slot].getPlan().isExported())
         .toArray();
   }
 

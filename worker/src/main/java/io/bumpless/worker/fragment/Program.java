@@ -57,6 +57,9 @@ final class Program implements Runnable {
   /** Null for a step that has no values to hold or to drop. */
   private final @Nullable HeldInputs[] heldInputs;
 
+  /** Preemption is normal for a slow step, so only its CPU time says whether it has overrun. */
+  private final boolean hasLongPeriod;
+
   private int nextStep;
   private long sliceEndNs;
   private boolean isSingleTick;
@@ -82,6 +85,7 @@ final class Program implements Runnable {
     wcetsNs = new long[stepCount];
     forcedFailureTicks = new long[stepCount];
     heldInputs = new HeldInputs[stepCount];
+    hasLongPeriod = requireNonNull(revisions.getFirst().getDefinition()).rate().hasLongPeriod();
     for (int step = 0; step < stepCount; step++) {
       ReplicaRevision revision = revisions.get(step);
       Replica replica = revision.getReplica();
@@ -190,13 +194,17 @@ final class Program implements Runnable {
 
   /** Returns the time at the end. */
   private long runTimedStep(int step, long tick, StepBuffers buffers, long startNs) {
-    boolean isCpuTimed = statistics.needsCpuTime(step);
+    boolean isCpuTimed =
+        hasLongPeriod
+            ? instances[step].getDefinition().rate().isReleaseTick(tick)
+            : statistics.needsCpuTime(step);
     long startCpuNs = isCpuTimed ? clock.getThreadCpuNs() : 0;
     runStep(step, tick, buffers);
     long cpuNs = isCpuTimed ? clock.getThreadCpuNs() - startCpuNs : ReplicaStatistics.NOT_MEASURED;
     long endNs = clock.getMonotonicNs();
     ValueKind kind = tick < forcedFailureTicks[step] ? buffers.output.kind() : ValueKind.ABSENT;
-    statistics.addStep(step, kind, endNs - startNs, cpuNs, instances[step].getAlarm() != null);
+    long durationNs = hasLongPeriod ? cpuNs : endNs - startNs;
+    statistics.addStep(step, kind, durationNs, cpuNs, instances[step].getAlarm() != null);
     // A conversion can take far longer than its step, and must leave the event loop with it.
     if (states[step].migrateWrites()) {
       endNs = clock.getMonotonicNs();

@@ -109,7 +109,8 @@ public final class RecoverySet {
         fragment.findExpiredInputs().forEach(Subscription::requestReplay);
       } else if (expiredInputs.addAll(fragment.findExpiredInputs())) {
         stalled.addAll(fragment.getReplicas());
-      } else if (isCopyFaster(fragment) || unmoved.contains(fragment)) {
+      } else if (isCopyFaster(fragment)
+          || (unmoved.contains(fragment) && !fragment.isInSlowStep())) {
         lagging.addAll(fragment.getReplicas());
       }
     }
@@ -190,13 +191,19 @@ public final class RecoverySet {
   }
 
   private void askPeers(List<Replica> replicas, long minGainTicks, Runnable onNoNewerState) {
-    Map<StreamRoute, List<Replica>> groups = new LinkedHashMap<>();
+    // A slow component gets its state apart, because its peers may be in a long step.
+    record Sources(StreamRoute route, int slowStreamId) {}
+    Map<Sources, List<Replica>> groups = new LinkedHashMap<>();
     // During a change, a replica belongs to one fragment of each epoch.
     Set<Replica> distinct = new TreeSet<>(Comparator.comparingInt(Replica::getStreamId));
     distinct.addAll(replicas);
     for (Replica replica : distinct) {
+      int streamId = replica.getStreamId();
       groups
-          .computeIfAbsent(services.hub().getRoute(replica.getStreamId()), _ -> new ArrayList<>())
+          .computeIfAbsent(
+              new Sources(
+                  services.hub().getRoute(streamId), replica.countSlackTicks() > 0 ? streamId : 0),
+              _ -> new ArrayList<>())
           .add(replica);
     }
     groups.values().forEach(group -> addRecovery(group, minGainTicks, onNoNewerState).askPeers());

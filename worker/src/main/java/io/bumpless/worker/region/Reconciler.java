@@ -131,15 +131,19 @@ final class Reconciler {
     scheduleSlice();
   }
 
-  /** Returns true once every replica follows the last plan. */
+  /** Returns true once every replica follows the last plan, except those in a slow step. */
   boolean isPlanApplied() {
-    return !hasNewPlan && postponedIds.isEmpty();
+    return !hasNewPlan
+        && (postponedIds.isEmpty() || postponedIds.stream().allMatch(this::isInSlowStep));
+  }
+
+  private boolean isInSlowStep(int streamId) {
+    return fragments.getFragments(streamId).stream().anyMatch(Fragment::isInSlowStep);
   }
 
   /** Returns true once the replica of {@code streamId} follows the last plan. */
   boolean isPlanApplied(int streamId) {
-    return isPlanApplied()
-        || (!replannedIds.contains(streamId) && !postponedIds.contains(streamId));
+    return (!hasNewPlan || !replannedIds.contains(streamId)) && !postponedIds.contains(streamId);
   }
 
   boolean mayStartTick(Fragment fragment, boolean isUrgent) {

@@ -228,6 +228,7 @@ final class RegionRunner implements FragmentHost, Reconciler.Listener {
 
   private long findOldestTick(Predicate<ReplicaState> filter) {
     return fragments.getFragments().stream()
+        .filter(fragment -> !fragment.isInSlowStep())
         .map(fragment -> fragment.getReplicas().getFirst())
         .filter(replica -> filter.test(replica.getReplicaState()))
         .mapToLong(Replica::getNextTick)

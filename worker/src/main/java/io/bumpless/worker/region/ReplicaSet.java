@@ -230,6 +230,12 @@ public final class ReplicaSet implements StreamListener, LiveStates, ReplicaDire
   }
 
   @Override
+  public boolean isInSlowStep(int streamId) {
+    Member member = members.get(streamId);
+    return member != null && member.replica.isStepping() && member.replica.countSlackTicks() > 0;
+  }
+
+  @Override
   public void requestImage(int streamId, long tick, Consumer<@Nullable SnapshotImage> onImage) {
     requireNonNull(members.get(streamId)).replica.getImageRequests().addRequest(tick, onImage);
   }

@@ -124,8 +124,9 @@ public final class StatusBuilder {
       if (replica.getReplicaState() != ReplicaState.RETIRED) {
         laggingStreamIds.addInt(replica.getStreamId());
       }
-    } else if (replica.getNextTick() < nextTicksByRegion.get(regionId)) {
-      nextTicksByRegion.put(regionId, replica.getNextTick());
+    } else if (replica.getNextTick()
+        < nextTicksByRegion.get(regionId) - replica.countSlackTicks()) {
+      nextTicksByRegion.put(regionId, replica.getNextTick() + replica.countSlackTicks());
     }
     addFaults(replica);
     addLoadFailures(replica);
@@ -163,7 +164,9 @@ public final class StatusBuilder {
     if (comparedTick != 0 && replica.getNextTick() > comparedTick) {
       histories.add(
           replica.getHistory().createReport(replica.getStreamId(), comparedTick, comparedTick));
-    } else if (region.isPlanApplied() && replica.getPlan().halt() != null) {
+    } else if (region.isPlanApplied()
+        && region.isPlanApplied(replica.getStreamId())
+        && replica.getPlan().halt() != null) {
       Optional.ofNullable(replica.getHaltEvidence().createReport()).ifPresent(histories::add);
     }
   }

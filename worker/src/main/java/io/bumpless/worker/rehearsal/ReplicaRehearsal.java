@@ -4,7 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.bumpless.engine.Instance;
 import io.bumpless.engine.Rehearsal;
+import io.bumpless.engine.State;
 import io.bumpless.engine.loader.support.HeapGuard;
+import io.bumpless.model.ComponentDefinition;
+import io.bumpless.model.HeldValue;
 import io.bumpless.model.Value;
 import io.bumpless.model.ValueKind;
 import io.bumpless.protocol.WorkerPeerMessage;
@@ -53,7 +56,9 @@ final class ReplicaRehearsal {
   private final RehearsalTask task;
   private final Sources sources;
   private final long firstTick;
-  private final long wcetUs;
+  private final ComponentDefinition definition;
+  private final List<String> heldInputs;
+  private final Map<String, HeldValue> heldValues;
   private final @Nullable Rehearsal rehearsal;
 
   /** {@code replica} must be between ticks, and {@link #isReady}. */
@@ -62,7 +67,10 @@ final class ReplicaRehearsal {
     this.sources = sources;
     this.firstTick = firstTick;
     ReplicaRevision revision = replica.getRevisions().getByEpoch(task.revisionEpoch());
-    wcetUs = requireNonNull(revision.getDefinition()).wcetUs();
+    definition = requireNonNull(revision.getDefinition());
+    heldInputs = revision.getHeldInputs();
+    State state = replica.getState();
+    heldValues = state == null ? Map.of() : state.getHeldValues();
 
     if (task.isConsumerCheck() && !canStep(replica, revision)) {
       // A consumer's own defect must not block a change of its producer.
@@ -113,7 +121,7 @@ final class ReplicaRehearsal {
   }
 
   long getWcetUs() {
-    return wcetUs;
+    return definition.wcetUs();
   }
 
   boolean hasControl() {
@@ -133,7 +141,8 @@ final class ReplicaRehearsal {
     if (opened == null
         || task.isConsumerCheck()
         || hasControl()
-        || wcetUs < MIN_PREVIEWED_WCET_US) {
+        || definition.rate().hasLongPeriod()
+        || definition.wcetUs() < MIN_PREVIEWED_WCET_US) {
       return null;
     }
     List<Rehearsal.TickInputs> ticks =
@@ -187,11 +196,21 @@ final class ReplicaRehearsal {
       List<Integer> inputIds,
       @Nullable Function<WorkerPeerMessage.RehearsedOutputs, List<byte[]>> selector) {
     List<Rehearsal.TickInputs> ticks = new ArrayList<>();
-    for (int tickIndex = 0; tickIndex < Rehearsal.MIN_STEP_COUNT; tickIndex++) {
+    for (int tickIndex = 0; tickIndex < Rehearsal.countSteps(definition); tickIndex++) {
       ticks.add(new Rehearsal.TickInputs(firstTick + tickIndex, new Value[inputIds.size()]));
     }
     for (int inputIndex = 0; inputIndex < inputIds.size(); inputIndex++) {
       RehearsalExchange.Slot slot = sources.slotsByInput().get(inputIds.get(inputIndex));
+      String heldName = findHeldName(inputIndex);
+      if (heldName != null) {
+        setHeldInput(
+            ticks,
+            inputIndex,
+            slot == null || selector == null
+                ? heldValues.get(heldName)
+                : holdNewest(selector.apply(requireNonNull(slot.outputs))));
+        continue;
+      }
       List<byte[]> payloads =
           slot == null || selector == null
               ? requireNonNull(sources.live()).getPayloads(inputIds.get(inputIndex))
@@ -206,5 +225,24 @@ final class ReplicaRehearsal {
       }
     }
     return ticks;
+  }
+
+  private @Nullable String findHeldName(int inputIndex) {
+    int delayedIndex = inputIndex - definition.inputs().size();
+    String name = delayedIndex < 0 ? null : definition.delayedInputs().get(delayedIndex);
+    return name != null && heldInputs.contains(name) ? name : null;
+  }
+
+  private @Nullable HeldValue holdNewest(List<byte[]> payloads) {
+    return payloads.isEmpty() ? null : new HeldValue(firstTick - 1, payloads.getLast());
+  }
+
+  private static void setHeldInput(
+      List<Rehearsal.TickInputs> ticks, int inputIndex, @Nullable HeldValue held) {
+    Value value = new Value();
+    if (held != null) {
+      held.exposeAs(value);
+    }
+    ticks.forEach(tick -> tick.inputs()[inputIndex] = value);
   }
 }

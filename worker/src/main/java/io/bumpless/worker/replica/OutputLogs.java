@@ -31,7 +31,7 @@ public final class OutputLogs {
 
   /**
    * Opens a log of the outputs of {@code replicas}. Exported ones are kept back to the cut, so that
-   * a consumer can replay.
+   * a consumer can replay, and those of a slow component until they are due.
    */
   public OutputLog openLog(List<Replica> replicas, long firstTick, boolean isExported) {
     long tickCount =
@@ -42,7 +42,8 @@ public final class OutputLogs {
             hub,
             replicas,
             firstTick,
-            Math.max(tickCount, 2L * Rehearsal.MIN_STEP_COUNT),
+            Math.max(tickCount, 2L * Rehearsal.MIN_STEP_COUNT)
+                + replicas.getFirst().countSlackTicks(),
             isExported));
     return logs.getLast();
   }

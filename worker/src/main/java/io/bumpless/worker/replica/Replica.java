@@ -3,6 +3,7 @@ package io.bumpless.worker.replica;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.engine.State;
+import io.bumpless.model.ComponentDefinition;
 import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.SavedStateId;
 import io.bumpless.protocol.WorkerAssignment;
@@ -291,6 +292,14 @@ public final class Replica {
   /** Returns true if the state lacks the current revision's format, after a failed migration. */
   public boolean hasUnmigratedState() {
     return state != null && !revisions.canRunOn(state);
+  }
+
+  /** See {@link io.bumpless.model.StepRate#countSlackTicks}. */
+  public int countSlackTicks() {
+    ReplicaRevision current = revisions.getCurrent();
+    ComponentDefinition definition =
+        (current == null ? plan.revisions().getLast().definition() : current.getDefinition());
+    return definition == null ? 0 : definition.rate().countSlackTicks();
   }
 
   public int getStreamId() {

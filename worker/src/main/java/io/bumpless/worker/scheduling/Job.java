@@ -1,5 +1,6 @@
 package io.bumpless.worker.scheduling;
 
+import io.bumpless.model.StepRate;
 import org.jspecify.annotations.Nullable;
 
 /** The steps of one fragment at its next tick, as the {@link JobScheduler} sees them. */
@@ -28,6 +29,10 @@ public abstract class Job {
 
   protected abstract long getPriority();
 
+  protected StepRate getRate() {
+    return StepRate.EVERY_TICK;
+  }
+
   /** Returns false while the job catches up. */
   protected abstract boolean isLive();
 
@@ -37,7 +42,7 @@ public abstract class Job {
    */
   protected abstract boolean startTick();
 
-  /** Returns the declared time of the next step. */
+  /** Returns the declared time of the next step, or 0 for a slow component. */
   protected abstract long getNextStepNs();
 
   /**

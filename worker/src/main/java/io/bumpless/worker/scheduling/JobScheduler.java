@@ -17,6 +17,9 @@ import java.util.SequencedSet;
  * analysis assumes this order. Everything else runs when no live job is ready, at the {@link
  * Pacer}'s rate, and has a small reserved share. A job that overruns leaves the event loop until it
  * keeps to its time again, so it delays only its own region.
+ *
+ * <p>A slow component passes its ticks after all other live jobs, and steps in the {@link
+ * SlowStepQueue}.
  */
 public final class JobScheduler {
   private static final long SLICE_NS = CostModel.SLICE_US * 1_000;
@@ -46,6 +49,8 @@ public final class JobScheduler {
   private final Scheduler scheduler;
   private final Pacer pacer;
   private final Queue<Job> liveJobs = new PriorityQueue<>(JobScheduler::compareJobs);
+  private final Queue<Job> liveSlowJobs = new ArrayDeque<>();
+  private final SlowStepQueue slowSteps;
   private final Queue<Job> catchUpJobs = new ArrayDeque<>();
   private final SequencedSet<Runnable> bookkeeping = new LinkedHashSet<>();
   private Timing timing = new Timing(1, 0, 0);
@@ -58,6 +63,7 @@ public final class JobScheduler {
     this.clock = clock;
     this.scheduler = scheduler;
     this.pacer = pacer;
+    slowSteps = new SlowStepQueue(scheduler);
   }
 
   /**
@@ -80,7 +86,8 @@ public final class JobScheduler {
       job.queuedPriority = job.getPriority();
       boolean isLive = job.isLive();
       job.minLagTicks = isLive ? Long.MAX_VALUE : job.minLagTicks;
-      (isLive ? liveJobs : catchUpJobs).add(job);
+      Queue<Job> liveQueue = job.getRate().hasLongPeriod() ? liveSlowJobs : liveJobs;
+      (isLive ? liveQueue : catchUpJobs).add(job);
     }
   }
 
@@ -91,6 +98,7 @@ public final class JobScheduler {
 
   public boolean hasWork() {
     return !liveJobs.isEmpty()
+        || !liveSlowJobs.isEmpty()
         || !bookkeeping.isEmpty()
         || (!catchUpJobs.isEmpty() && clock.getMonotonicNs() >= pauseEndNs);
   }
@@ -105,7 +113,8 @@ public final class JobScheduler {
    */
   public boolean runSlice(long maxStepNs) {
     long startNs = clock.getMonotonicNs();
-    boolean hasOtherWork = !bookkeeping.isEmpty() || !catchUpJobs.isEmpty();
+    boolean hasOtherWork =
+        !liveSlowJobs.isEmpty() || !bookkeeping.isEmpty() || !catchUpJobs.isEmpty();
     lastOtherWorkNs = hasOtherWork ? lastOtherWorkNs : startNs;
     if (!liveJobs.isEmpty() && startNs - lastOtherWorkNs < MAX_STARVATION_NS) {
       return runLiveJobs(startNs, maxStepNs);
@@ -114,8 +123,9 @@ public final class JobScheduler {
       return false;
     }
     lastOtherWorkNs = startNs;
+    long bookkeepingStartNs = runJobs(liveSlowJobs, startNs, Long.MAX_VALUE);
     for (int count = bookkeeping.size();
-        count > 0 && clock.getMonotonicNs() - startNs < BOOKKEEPING_SLICE_NS;
+        count > 0 && clock.getMonotonicNs() - bookkeepingStartNs < BOOKKEEPING_SLICE_NS;
         count--) {
       bookkeeping.removeFirst().run();
     }
@@ -187,7 +197,9 @@ public final class JobScheduler {
             finishSteps(job);
           };
     }
-    if (job.probationTickCount > 0) {
+    if (job.getRate().hasLongPeriod() && job.getRate().isReleaseTick(job.getTick())) {
+      startSlowStep(job);
+    } else if (job.probationTickCount > 0) {
       scheduler.execute(
           Scheduler.Lane.OVERRUN,
           job.prepareSteps(Long.MAX_VALUE)::run,
@@ -198,6 +210,17 @@ public final class JobScheduler {
           job.prepareSteps(endNs),
           job.onDetachedCompletion);
       finishSteps(job);
+    }
+  }
+
+  private void startSlowStep(Job job) {
+    job.probationTickCount = 0;
+    Runnable task = job.prepareSteps(Long.MAX_VALUE);
+    if (job.isLive()) {
+      long latencyUs = timing.getStartUs(job.getRate().latencyTicks()) + timing.inputWaitUs();
+      slowSteps.addLiveStep(1000 * latencyUs, task, () -> finishSteps(job));
+    } else {
+      slowSteps.addOverdueStep(task, () -> finishSteps(job));
     }
   }
 

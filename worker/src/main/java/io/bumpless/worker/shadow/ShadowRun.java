@@ -134,6 +134,7 @@ final class ShadowRun {
           streamId,
           new ShadowComponent(
               requireNonNull(instances.get(streamId)),
+              member.heldInputs(),
               member.isChanged(),
               statesByStream.get(streamId)),
           member.inputStreamIds(),

@@ -17,6 +17,9 @@ public final class ReplicaStatistics {
   /** A preempted step overruns too, so a problem needs this many more slow steps than fast ones. */
   private static final int MAX_OVERRUN_SCORE = 8;
 
+  /** The steps of a slow component are rare, and timed without their preemptions. */
+  private static final int SLOW_OVERRUN_SCORE = MAX_OVERRUN_SCORE / 2;
+
   private static final long FAILURE_EXPIRY_NS = 3_000_000_000L;
   private static final long MIN_TOTAL_FAILURE_NS = 1_000_000_000;
 
@@ -35,6 +38,7 @@ public final class ReplicaStatistics {
   private @Nullable Instance instance;
   private long revisionEpoch;
   private long wcetNs;
+  private long longPeriodNs;
   private StepTimes times = new StepTimes(1);
   private int timesSlot;
   private long failedCount;
@@ -168,6 +172,7 @@ public final class ReplicaStatistics {
   private void switchInstance(Instance successor, long successorEpoch) {
     instance = successor;
     wcetNs = 1000 * successor.getDefinition().wcetUs();
+    longPeriodNs = successor.getLongPeriodNs();
     if (successorEpoch != revisionEpoch) {
       revisionEpoch = successorEpoch;
       firstFailedTick = NO_TICK;
@@ -183,8 +188,8 @@ public final class ReplicaStatistics {
       long nowNs = worker.getMonotonicNs();
       alarm =
           alarm == null
-              ? new RecentAlarm(description, tick, nowNs)
-              : alarm.raiseAgain(description, tick, nowNs);
+              ? new RecentAlarm(description, tick, nowNs, longPeriodNs)
+              : alarm.raiseAgain(description, tick, nowNs, longPeriodNs);
       worker.addReportingReplica(streamId);
     }
   }
@@ -200,7 +205,8 @@ public final class ReplicaStatistics {
     }
     lastOverrunTick = tick;
     lastOverrunDurationNs = durationNs;
-    overrunScore = Math.min(MAX_OVERRUN_SCORE, overrunScore + 1);
+    overrunScore =
+        Math.min(MAX_OVERRUN_SCORE, overrunScore + (longPeriodNs == 0 ? 1 : SLOW_OVERRUN_SCORE));
     if (!isOverrunning && overrunScore == MAX_OVERRUN_SCORE) {
       isOverrunning = true;
       worker.addReportingReplica(streamId);
@@ -229,7 +235,7 @@ public final class ReplicaStatistics {
   }
 
   private boolean isFailing(long nowNs) {
-    return firstFailedTick != NO_TICK && nowNs - lastFailureNs < FAILURE_EXPIRY_NS;
+    return firstFailedTick != NO_TICK && nowNs - lastFailureNs < FAILURE_EXPIRY_NS + longPeriodNs;
   }
 
   private void endFailure() {

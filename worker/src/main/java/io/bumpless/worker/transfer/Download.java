@@ -119,6 +119,7 @@ public final class Download implements Exchange {
         advance();
       }
       case TransferMessage.Opened _ when source.status != null -> source.unansweredCheckCount = 0;
+      case TransferMessage.Stepping _ -> source.unansweredCheckCount = 0;
       case TransferMessage.Refused _ -> {
         removeSource(sender);
         advance();

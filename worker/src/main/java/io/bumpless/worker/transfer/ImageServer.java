@@ -55,6 +55,10 @@ public final class ImageServer {
         reader.upload.sendHeartbeat(reader, needsDigests);
       }
       case TransferMessage.Close _ -> closeReader(reader);
+      case TransferMessage.OpenLive open
+          when reader.upload.acceptsReaders()
+              && open.streamIds().stream().anyMatch(liveStates::isInSlowStep) ->
+          sendReply(sender, new TransferMessage.Stepping(open.transferId()));
       case TransferMessage.OpenLive _,
           TransferMessage.OpenStored _,
           TransferMessage.OpenArchived _,

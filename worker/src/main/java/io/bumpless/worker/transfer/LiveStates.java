@@ -12,6 +12,9 @@ public interface LiveStates {
    */
   long getNextTick(int streamId, long generation);
 
+  /** Returns true while the step of a slow component delays the images of its replica. */
+  boolean isInSlowStep(int streamId);
+
   /**
    * Passes a replica's image after {@code tick} to {@code onImage}, now or once it has stepped that
    * tick; null if it cannot.

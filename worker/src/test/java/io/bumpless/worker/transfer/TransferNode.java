@@ -70,6 +70,11 @@ final class TransferNode implements Role, LiveStates {
   }
 
   @Override
+  public boolean isInSlowStep(int streamId) {
+    return false;
+  }
+
+  @Override
   public void requestImage(int streamId, long tick, Consumer<@Nullable SnapshotImage> onImage) {
     Runnable answer =
         () -> {

@@ -132,7 +132,7 @@ final class BlockReplies {
     List<AbsentLink> links = new ArrayList<>();
     for (int index = 0; index < block.delayedLinks().size(); index++) {
       GatewayAssignment.DelayedLink link = block.delayedLinks().get(index);
-      if (results[index] != 0) {
+      if (results[index] != 0 && link.rates().isDueAt(tick)) {
         for (String consumer : link.consumers()) {
           links.add(new AbsentLink(tick, link.producer(), consumer));
         }

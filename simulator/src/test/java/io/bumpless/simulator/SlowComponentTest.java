@@ -1,0 +1,276 @@
+package io.bumpless.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bumpless.model.ComponentDefinition;
+import io.bumpless.model.ComponentSpec;
+import io.bumpless.model.Network;
+import io.bumpless.model.NodeRole;
+import io.bumpless.model.StepRate;
+import io.bumpless.protocol.api.Problem;
+import io.bumpless.runtime.simulation.SimulatedNode;
+import io.bumpless.runtime.simulation.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Slow components on workers with one core, where each step takes its declared time. */
+class SlowComponentTest {
+  private static final StepRate SCADA_RATE = new StepRate(40, 7, 30);
+  private static final StepRate LONG_RATE = new StepRate(200, 0, 200);
+  private static final long LONG_STEP_US = 7_000_000;
+  private static final int ADMISSION_CASE_COUNT = 12;
+
+  private Testbed testbed = createTestbed(1, 6);
+
+  @Test
+  void shortLatencyPreemptsALongStepOnTheSameWorkers() {
+    applyNetwork(
+        createSlow("scada", 1, SCADA_RATE, 1_000_000, 0, 1, 2),
+        createSlow("agc", 1, new StepRate(8, 3, 2), 10_000, 0, 1, 2));
+    runForSeconds(10);
+
+    checkNothingIsLate();
+  }
+
+  @Test
+  void longStepSurvivesASwapAMoveAndTheLossOfEachReplica() {
+    applyNetwork(createSlow("scada", 1, LONG_RATE, LONG_STEP_US, 0, 1, 2));
+    runForSeconds(12);
+    applyNetwork(createSlow("scada", 2, LONG_RATE, LONG_STEP_US, 0, 1, 2));
+    applyNetwork(createSlow("scada", 2, LONG_RATE, LONG_STEP_US, 3, 4, 5));
+    for (int index = 3; index < 6; index++) {
+      testbed.waitUntilHealthy();
+      SimulatedNode worker = testbed.simulation.getNode("worker-" + index);
+      worker.crash();
+      runForSeconds(2);
+      worker.start();
+      runForSeconds(2);
+    }
+    testbed.waitUntilHealthy();
+    runForSeconds(20);
+
+    checkNothingIsLate();
+  }
+
+  @Test
+  void clusterStaysHealthyAndTakesCutsDuringLongSteps() {
+    applyNetwork(createSlow("scada", 1, LONG_RATE, LONG_STEP_US, 0, 1, 2));
+    testbed.waitUntilHealthy();
+    long firstTick = testbed.getCurrentTick();
+    for (int second = 0; second < 45; second++) {
+      runForSeconds(1);
+      assertThat(testbed.fetchStatus().problems()).isEmpty();
+      assertThat(testbed.isHealthy()).isTrue();
+    }
+
+    assertThat(testbed.fetchStatus().regions())
+        .allSatisfy(region -> assertThat(region.cutTick()).isGreaterThan(firstTick));
+  }
+
+  @Test
+  void changeOfAnotherComponentDoesNotWaitForALongStep() {
+    ComponentSpec scada = createSlow("scada", 1, LONG_RATE, LONG_STEP_US, 0, 1, 2);
+    applyNetwork(scada);
+    runUntilRelease(LONG_RATE);
+    runForSeconds(1);
+    long submittedTick = testbed.getCurrentTick();
+    testbed.operator.applyNetwork(createNetwork(2, scada));
+
+    assertThat(testbed.getCurrentTick() - submittedTick).isLessThan(20);
+    runForSeconds(10);
+    checkNothingIsLate();
+  }
+
+  @Test
+  void gatewaysThatRestartGetAnOutputAgainBeforeItIsDue() {
+    applyNetwork(createSlow("scada", 1, new StepRate(400, 0, 400), 1_000, 0, 1, 2));
+    runUntilRelease(new StepRate(400, 0, 400));
+    for (String gateway : testbed.getNames(NodeRole.GATEWAY)) {
+      runForSeconds(4);
+      testbed.simulation.getNode(gateway).crash();
+      testbed.simulation.getNode(gateway).start();
+    }
+    runForSeconds(12);
+
+    checkNothingIsLate();
+  }
+
+  @Test
+  void changesOfTheRateKeepEveryDueOutput() {
+    List<StepRate> rates =
+        List.of(
+            SCADA_RATE,
+            new StepRate(100, 3, 100),
+            new StepRate(4, 1, 2),
+            StepRate.EVERY_TICK,
+            new StepRate(2, 0, 1),
+            SCADA_RATE);
+    for (StepRate rate : rates) {
+      applyNetwork(createSlow("scada", 1, rate, 1_000, 0, 1, 2));
+      runForSeconds(6);
+    }
+
+    checkNothingIsLate();
+  }
+
+  @Test
+  void overrunningComponentCostsOnlyItsOwnOutputs() {
+    applyNetwork(createSlow("scada", 1, SCADA_RATE, 1_000_000, 0, 1, 2));
+    runForSeconds(5);
+    setStepTimeFactor(testbed, 4);
+    runForSeconds(20);
+
+    assertThat(testbed.checkHistory())
+        .isNotEmpty()
+        .allSatisfy(
+            link ->
+                assertThat(SCADA_RATE.isReleaseTick(link.tick() - SCADA_RATE.latencyTicks()))
+                    .isTrue());
+    testbed.checkDeadlines(_ -> true);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"DIVERGE_IN_OUTPUT", "DIVERGE_IN_STATE"})
+  void disputeOverASlowComponentFailsItAndCostsNoCycle(DefectiveType.Defect defect) {
+    DefectiveArtifact.uploadJar(testbed);
+    ComponentSpec probe = createSlow("scada", 1, SCADA_RATE, 500_000, 0, 1, 2);
+    applyNetwork(
+        new ComponentSpec(
+            DefectiveArtifact.createDefinition(
+                probe.definition(), 1, defect, testbed.getCurrentTick() + 300),
+            3,
+            probe.nodes()));
+    testbed.waitUntil(
+        () ->
+            testbed.fetchStatus().problems().stream()
+                .anyMatch(problem -> problem.kind() == Problem.Kind.COMPONENT_FAILED),
+        () -> testbed.fetchStatus().problems().toString());
+    applyNetwork(
+        new ComponentSpec(
+            DefectiveArtifact.createDefinition(probe.definition(), 2, DefectiveType.Defect.NONE, 0),
+            3,
+            probe.nodes()));
+    testbed.waitUntilHealthy();
+    long repairedTick = testbed.getCurrentTick();
+    runForSeconds(6);
+
+    HistoryChecker checker = new HistoryChecker(testbed);
+    checker.checkHistory(testbed.operator.getActivations());
+    assertThat(checker.getLateSlowLinks())
+        .allMatch(link -> link.tick() < repairedTick + SCADA_RATE.latencyTicks());
+    testbed.checkDeadlines(_ -> true);
+  }
+
+  /** The step times grow together until admission refuses them, and the last ones run. */
+  @Test
+  void noOutputIsLateAtTheLimitOfAdmission() {
+    for (int seed = 0; seed < ADMISSION_CASE_COUNT; seed++) {
+      testbed = createTestbed(seed, 3);
+      long admittedPercent = 0;
+      for (long stepPercent = 64; stepPercent > 0; stepPercent /= 2) {
+        Network network = createRandomNetwork(seed, admittedPercent + stepPercent);
+        admittedPercent +=
+            testbed.callLeader(service -> service.planChange(network)).refusals().isEmpty()
+                ? stepPercent
+                : 0;
+      }
+      assertThat(admittedPercent).as("seed %d", seed).isBetween(1L, 100L);
+      testbed.operator.applyNetwork(createRandomNetwork(seed, admittedPercent));
+      runForSeconds(15);
+
+      checkNothingIsLate();
+    }
+  }
+
+  private static Network createRandomNetwork(long seed, long latencyPercent) {
+    SplittableRandom random = new SplittableRandom(seed);
+    ComponentSpec[] components = new ComponentSpec[random.nextInt(2, 6)];
+    for (int index = 0; index < components.length; index++) {
+      int periodTicks = 4 * random.nextInt(1, 9);
+      StepRate rate =
+          new StepRate(
+              periodTicks, random.nextInt(periodTicks), random.nextInt(2, periodTicks + 1));
+      long wcetUs = NetworkGenerator.TIMING.getStartUs(rate.latencyTicks()) * latencyPercent / 100;
+      components[index] = createSlow("slow-" + index, 1, rate, wcetUs, 0, 1, 2);
+    }
+    return createNetwork(1, components);
+  }
+
+  private static Testbed createTestbed(long seed, int workerCount) {
+    Testbed created =
+        new Testbed(new Simulation(seed), SimulatedCluster.createTopology(3, workerCount, 3, 0));
+    setStepTimeFactor(created, 1);
+    return created;
+  }
+
+  private static void setStepTimeFactor(Testbed target, double factor) {
+    target
+        .getNames(NodeRole.WORKER)
+        .forEach(worker -> target.simulation.getNode(worker).setStepTimeFactor(factor));
+  }
+
+  private static ComponentSpec createSlow(
+      String name, int version, StepRate rate, long wcetUs, int... workerIndexes) {
+    ComponentDefinition definition =
+        Probes.createDefinition(
+            name,
+            Integer.toString(version),
+            "a-meter",
+            wcetUs,
+            Map.of("state_bytes", "8192", "state_format", Integer.toString(version)));
+    return new ComponentSpec(
+        definition.withRate(rate),
+        3,
+        IntStream.of(workerIndexes).mapToObj(index -> "worker-" + index).toList());
+  }
+
+  /** The relays of two regions hold the outputs of all {@code slowComponents}. */
+  private static Network createNetwork(int meterVersion, ComponentSpec... slowComponents) {
+    List<ComponentSpec> components = new ArrayList<>(List.of(slowComponents));
+    List<String> slowNames = components.stream().map(ComponentSpec::name).toList();
+    components.add(Probes.createProbe("a-meter", meterVersion, "a", 0, 1, 2));
+    for (String substation : List.of("a", "b")) {
+      ComponentDefinition relay =
+          new ComponentDefinition(
+              substation + "-relay",
+              "probe",
+              null,
+              "1",
+              List.of(substation),
+              slowNames,
+              2_000,
+              new TreeMap<>(),
+              ComponentDefinition.FailedInputPolicy.FAIL,
+              false);
+      components.add(new ComponentSpec(relay, 3, List.of("worker-0", "worker-1", "worker-2")));
+    }
+    return Probes.createNetwork(components.toArray(ComponentSpec[]::new));
+  }
+
+  private void applyNetwork(ComponentSpec... slowComponents) {
+    testbed.operator.applyNetwork(createNetwork(1, slowComponents));
+  }
+
+  private void runForSeconds(int seconds) {
+    testbed.simulation.runFor(Duration.ofSeconds(seconds));
+  }
+
+  private void runUntilRelease(StepRate rate) {
+    long releaseTick = rate.findReleaseTick(testbed.getCurrentTick() + 1);
+    testbed.waitUntil(() -> testbed.getCurrentTick() >= releaseTick, () -> "no release");
+  }
+
+  private void checkNothingIsLate() {
+    assertThat(testbed.checkHistory()).isEmpty();
+    assertThat(testbed.log.getCounters().get("slow output due")).isPositive();
+    testbed.checkDeadlines(_ -> true);
+  }
+}
