@@ -40,6 +40,17 @@ public final class Snapshot implements AutoCloseable {
     return offsets[offsets.length - 1];
   }
 
+  /** Returns the image header. The snapshot must have been opened with a policy. */
+  public byte[] getHeader() {
+    Objects.requireNonNull(tables);
+    return prefix;
+  }
+
+  /** Returns the size of each table. The snapshot must have been opened with a policy. */
+  public long[] getTableSizes() {
+    return Objects.requireNonNull(tables).getTableSizes();
+  }
+
   /** Returns the memory that preserves overwritten data. Call it from the stepping thread. */
   public long getExtraBytes() {
     return tables == null ? 0 : tables.getExtraBytes();
@@ -92,7 +103,7 @@ public final class Snapshot implements AutoCloseable {
     }
   }
 
-  private FrozenTable getTable(int tableIndex) {
+  FrozenTable getTable(int tableIndex) {
     return Objects.requireNonNull(tables).getTable(tableIndex);
   }
 }

@@ -1,14 +1,17 @@
 package io.bumpless.engine;
 
 import io.bumpless.engine.state.Backoff;
+import io.bumpless.engine.state.FrozenTables;
 import io.bumpless.engine.state.ImageHeader;
 import io.bumpless.engine.state.SnapshotPolicy;
 import io.bumpless.engine.state.TableSet;
 import io.bumpless.model.HeldValue;
 import java.util.Collections;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The off-heap state of one replica. It outlives the instances that step it. Only the stepping
@@ -22,6 +25,9 @@ public final class State implements AutoCloseable {
   private Backoff backoff;
   private long historyHash;
   private SortedMap<String, HeldValue> heldValues = Collections.emptySortedMap();
+
+  /** The content at the start of the write log. */
+  private volatile @Nullable FrozenTables logStart;
 
   State(TableSet tables, Backoff backoff) {
     this.tables = tables;
@@ -90,6 +96,37 @@ public final class State implements AutoCloseable {
   }
 
   /**
+   * Starts to log which words steps overwrite, and discards any previous log. One that exceeds
+   * {@code maxBytes} is discarded too. Call it between steps.
+   */
+  public void startWriteLog(long maxBytes) {
+    discardWriteLog();
+    FrozenTables frozen = tables.freeze(SnapshotPolicy.OVERWRITE_LOG);
+    frozen.limitLog(maxBytes);
+    logStart = frozen;
+  }
+
+  /** Returns the write log, which the caller then owns, or null if there is none. */
+  public @Nullable WriteLog endWriteLog() {
+    FrozenTables frozen = logStart;
+    logStart = null;
+    if (frozen == null || frozen.isClosed()) {
+      return null;
+    }
+    frozen.endLog();
+    return new WriteLog(frozen);
+  }
+
+  /** Returns the bytes that the write log holds, and those appended since it started. */
+  public OptionalLong getWriteLogBytes() {
+    FrozenTables frozen = logStart;
+    return frozen == null || frozen.isClosed()
+        ? OptionalLong.empty()
+        : OptionalLong.of(
+            frozen.getLogBytes() + getSizeBytes() - LongStream.of(frozen.getTableSizes()).sum());
+  }
+
+  /**
    * Lets a running {@link Migration} convert the records that the last step wrote. Returns false if
    * there is none.
    */
@@ -101,6 +138,19 @@ public final class State implements AutoCloseable {
   @Override
   public void close() {
     tables.close();
+    discardWriteLog();
+  }
+
+  public boolean isClosed() {
+    return tables.isClosed();
+  }
+
+  /** Frees the write log, if there is one. Like {@link #close}, any thread may call it. */
+  public void discardWriteLog() {
+    FrozenTables frozen = logStart;
+    if (frozen != null) {
+      frozen.close();
+    }
   }
 
   private byte[] encodeHeader() {

@@ -7,7 +7,7 @@ import java.time.Duration;
  *
  * @param repairDelay how long a worker is down before its replicas are replaced; longer than a
  *     restart
- * @param checkpointInterval between the snapshots of a region with small states
+ * @param checkpointInterval between the snapshots of a region, unless the recovery time needs less
  */
 public record ManagerSettings(Duration repairDelay, Duration checkpointInterval) {
   public static final ManagerSettings DEFAULT =

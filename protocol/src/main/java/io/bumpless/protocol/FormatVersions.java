@@ -25,7 +25,7 @@ public final class FormatVersions {
   public static final int CYCLE_COUNTS = 2;
 
   /** The index of a worker's checkpoint file. */
-  public static final int CHECKPOINT = 1;
+  public static final int CHECKPOINT = 2;
 
   /** The segments of a trace. Those of another version are skipped. */
   public static final int TRACE = 1;

@@ -43,9 +43,9 @@ public record WorkerAssignment(
 
   /**
    * Replicas write snapshots after the ticks whose remainder by {@code intervalTicks} is {@code
-   * phaseTicks}.
+   * phaseTicks}. One whose snapshots are too large for {@code intervalUs} skips some of them.
    */
-  public record CheckpointSchedule(long intervalTicks, long phaseTicks) {
+  public record CheckpointSchedule(long intervalTicks, long phaseTicks, long intervalUs) {
     /** Returns the last such tick at or before {@code tick}. */
     public long getLastTick(long tick) {
       return tick - Math.floorMod(tick - phaseTicks, intervalTicks);
@@ -142,7 +142,8 @@ public record WorkerAssignment(
         long epoch,
         @Nullable ComponentDefinition definition,
         List<Integer> inputStreamIds,
-        List<String> heldInputs, RateHistory rates) {
+        List<String> heldInputs,
+        RateHistory rates) {
       this(epoch, definition, inputStreamIds, heldInputs, rates, epoch);
     }
 

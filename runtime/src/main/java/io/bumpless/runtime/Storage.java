@@ -31,6 +31,10 @@ public interface Storage {
   /** Returns the sorted names that start with {@code prefix}. */
   List<String> list(String prefix) throws IOException;
 
+  default boolean contains(String name) throws IOException {
+    return list(name).contains(name);
+  }
+
   /** Renames a file atomically and durably, replacing {@code targetName}. */
   void rename(String sourceName, String targetName) throws IOException;
 

@@ -9,18 +9,21 @@ import io.bumpless.protocol.TransferMessage;
 import io.bumpless.protocol.WorkerAssignment;
 import io.bumpless.protocol.WorkerAssignment.ForcedFailure;
 import io.bumpless.runtime.Storage;
-import io.bumpless.runtime.StorageFile;
 import io.bumpless.runtime.simulation.SimulatedNetwork;
 import io.bumpless.runtime.simulation.Simulation;
 import io.bumpless.simulator.SubstationFeed.CycleId;
 import io.bumpless.worker.snapshot.CheckpointFile;
+import io.bumpless.worker.snapshot.DiskImage;
+import io.bumpless.worker.snapshot.LayerResolver;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -153,11 +156,9 @@ final class SelectionMonitor {
     try {
       for (String holder : holders) {
         Storage storage = simulation.getNode(holder).getStorage();
-        for (String name : storage.list(CheckpointFile.NAME_PREFIX)) {
-          byte[] image = readImage(storage, name, selector);
-          if (image != null) {
-            return image;
-          }
+        byte[] image = readImage(storage, selector);
+        if (image != null) {
+          return image;
         }
       }
       return null;
@@ -166,21 +167,18 @@ final class SelectionMonitor {
     }
   }
 
-  private static byte @Nullable [] readImage(
-      Storage storage, String name, TransferMessage.Selector selector) throws IOException {
-    CheckpointFile.Index index = CheckpointFile.readIndex(storage, name);
-    for (int position = 0; index != null && position < index.extents().size(); position++) {
-      CheckpointFile.Extent extent = index.extents().get(position);
-      if (extent.streamId() == selector.streamId()
-          && extent.tick() == selector.minTick()
-          && selector.acceptsDigest(extent.computeDigest())) {
-        byte[] image = new byte[Math.toIntExact(extent.sizeBytes())];
-        try (StorageFile file = storage.open(name, Storage.AccessPattern.SEQUENTIAL)) {
-          file.read(extent.position(), ByteBuffer.wrap(image));
-        }
-        return image;
-      }
+  private static byte @Nullable [] readImage(Storage storage, TransferMessage.Selector selector)
+      throws IOException {
+    List<CheckpointFile.Index> files = new ArrayList<>();
+    for (String name : storage.list(CheckpointFile.NAME_PREFIX)) {
+      Optional.ofNullable(CheckpointFile.readIndex(storage, name)).ifPresent(files::add);
     }
-    return null;
+    List<DiskImage.Layer> layers = LayerResolver.findLayers(files, selector);
+    if (layers.isEmpty()) {
+      return null;
+    }
+    DiskImage image = DiskImage.create(storage, layers);
+    byte[] bytes = new byte[Math.toIntExact(image.getSizeBytes())];
+    return image.read(0, bytes, 0, bytes.length) ? bytes : null;
   }
 }

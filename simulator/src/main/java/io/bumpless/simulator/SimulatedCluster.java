@@ -15,6 +15,7 @@ import io.bumpless.runtime.Role;
 import io.bumpless.runtime.simulation.Simulation;
 import io.bumpless.runtime.trace.TracedRole;
 import io.bumpless.worker.Worker;
+import io.bumpless.worker.snapshot.IncrementalPolicy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -38,6 +39,9 @@ final class SimulatedCluster {
   /** Short intervals make a short run repair replicas and complete many cuts. */
   static final ManagerSettings MANAGER_SETTINGS =
       new ManagerSettings(Duration.ofSeconds(5), Duration.ofSeconds(2));
+
+  /** Half of the generated states are then written as deltas, and a short run compacts them. */
+  private static final IncrementalPolicy INCREMENTAL_POLICY = new IncrementalPolicy(64, 4);
 
   private final Simulation simulation;
   private final Topology topology;
@@ -163,7 +167,7 @@ final class SimulatedCluster {
         yield new TracedRole(gateway, role, environment, null);
       }
       case WORKER -> {
-        Worker worker = new Worker(environment, topology);
+        Worker worker = new Worker(environment, topology, INCREMENTAL_POLICY);
         workers.put(environment.nodeName(), worker);
         yield new TracedRole(worker, role, environment, null);
       }

@@ -1,5 +1,6 @@
 package io.bumpless.simulator;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bumpless.model.ComponentSpec;
@@ -13,6 +14,7 @@ import io.bumpless.runtime.simulation.MemoryStorage;
 import io.bumpless.worker.snapshot.CheckpointArchive;
 import io.bumpless.worker.snapshot.CheckpointFile;
 import io.bumpless.worker.snapshot.CheckpointStore;
+import io.bumpless.worker.snapshot.DiskImage;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -68,7 +70,7 @@ class ArchivedSnapshotTest {
 
     List<Long> ticks = new ArrayList<>();
     for (String worker : workers) {
-      for (CheckpointFile.Image image : openArchive(worker).findArchivedImages(images)) {
+      for (DiskImage image : openArchive(worker).findArchivedImages(images)) {
         byte[] bytes = new byte[Long.BYTES];
         assertThat(image.read(0, bytes, 0, bytes.length)).isTrue();
         image.close();
@@ -240,7 +242,7 @@ class ArchivedSnapshotTest {
     fixture.simulation.getNode(worker).crash();
     CheckpointFile.Writer file = new CheckpointFile.Writer(createEnvironment(worker));
     for (TransferMessage.Image image : images) {
-      file.startImage(image.streamId(), image.tick(), image.sizeBytes());
+      file.startImage(image.streamId(), image.tick());
       file.writeBlocks(
           ByteBuffer.allocate((int) image.sizeBytes()).putLong(image.tick()).array(),
           0,
@@ -259,9 +261,13 @@ class ArchivedSnapshotTest {
         worker, null, null, null, fixture.simulation.getNode(worker).getStorage(), random);
   }
 
-  /** The worker would do so itself only after 85 minutes. */
+  /** The worker would do so itself only after 85 minutes. It never archives a delta. */
   private static void archiveSnapshots(Storage storage) throws IOException {
     for (String name : storage.list("checkpoint-")) {
+      if (requireNonNull(CheckpointFile.readIndex(storage, name)).extents().getFirst().delta()
+          != null) {
+        continue;
+      }
       try (StorageFile source = storage.open(name, Storage.AccessPattern.RANDOM);
           StorageFile target = storage.open("archived-" + name, Storage.AccessPattern.RANDOM)) {
         ByteBuffer content = ByteBuffer.allocate((int) source.getSize());

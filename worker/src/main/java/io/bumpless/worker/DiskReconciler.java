@@ -2,11 +2,13 @@ package io.bumpless.worker;
 
 import static java.util.Objects.requireNonNull;
 
+import io.bumpless.engine.State;
 import io.bumpless.protocol.TransferMessage;
 import io.bumpless.protocol.WorkerAssignment;
 import io.bumpless.worker.HoldingTracker.Holding;
 import io.bumpless.worker.region.ReplicaSet;
 import io.bumpless.worker.replica.RecoveryPath;
+import io.bumpless.worker.replica.Replica;
 import io.bumpless.worker.replica.ReplicaServices;
 import io.bumpless.worker.snapshot.CheckpointStore;
 import io.bumpless.worker.transfer.ArchiveAnnouncer;
@@ -35,6 +37,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class DiskReconciler {
   private static final int SLICE_COMPONENT_COUNT = 256;
+  private static final long COPY_NS_PER_BYTE = 8;
+
+  private record MissingCut(long tick, long sinceNs) {}
 
   private final ReplicaSet replicas;
   private final ReplicaServices services;
@@ -50,6 +55,7 @@ final class DiskReconciler {
   private final Set<Integer> incompleteIds = new TreeSet<>();
 
   private final Int2ObjectHashMap<Holding> holdingsByStream = new Int2ObjectHashMap<>();
+  private final Map<Integer, MissingCut> missingCutsByStream = new HashMap<>();
   private @Nullable WorkerAssignment assignment;
   private long checkedRevocationCount;
   private final Map<Integer, Long> candidateTicksByStream = new HashMap<>();
@@ -60,6 +66,7 @@ final class DiskReconciler {
     services = replicas.getServices();
     store = services.store();
     announcer = new ArchiveAnnouncer(services.environment(), this::collectHolders);
+    services.writer().setCorruptionListener(replicas::markDiverged);
     store.setArchiveListener(announcer::announceArchive);
     repair =
         new SnapshotRepair(
@@ -101,6 +108,7 @@ final class DiskReconciler {
       return;
     }
     announcer.sendRequests();
+    services.writer().endUnusedChains();
     if (uncheckedIds.isEmpty()) {
       if (store.getRevocationCount() != checkedRevocationCount) {
         checkedRevocationCount = store.getRevocationCount();
@@ -158,6 +166,25 @@ final class DiskReconciler {
     return base != null && services.writer().isPending(base.streamId(), base.minTick());
   }
 
+  /**
+   * While cuts go on, a replica with incremental snapshots soon writes one of them itself. So it
+   * copies a cut only once that has lasted as long as the copy would take.
+   */
+  private boolean isAwaitingOwnSnapshot(WorkerAssignment.ComponentPlan plan) {
+    Replica replica = replicas.findReplica(plan.streamId());
+    State state = replica == null || plan.halt() != null ? null : replica.getState();
+    if (state == null || !services.writer().isIncremental(plan, state)) {
+      return false;
+    }
+    long nowNs = services.environment().clock().getMonotonicNs();
+    MissingCut cut =
+        missingCutsByStream.merge(
+            plan.streamId(),
+            new MissingCut(plan.cutTick(), nowNs),
+            (known, current) -> known.tick() == current.tick() ? known : current);
+    return nowNs - cut.sinceNs() < state.getSizeBytes() * COPY_NS_PER_BYTE;
+  }
+
   private void copyMissingImages() {
     Set<Integer> copyingIds = incompleteIds.isEmpty() ? Set.of() : replicas.findCopyingStreamIds();
     Map<Integer, List<WorkerAssignment.StoredImage>> imagesByRegion = new TreeMap<>();
@@ -172,7 +199,8 @@ final class DiskReconciler {
               && !copyingIds.contains(streamId)
               && !isBeingWritten(holding.plan()))) {
         incompleteIds.remove(streamId);
-      } else if (!images.isEmpty()) {
+        missingCutsByStream.remove(streamId);
+      } else if (!images.isEmpty() && !isAwaitingOwnSnapshot(holding.plan())) {
         imagesByRegion.computeIfAbsent(holding.regionId(), _ -> new ArrayList<>()).addAll(images);
       }
     }

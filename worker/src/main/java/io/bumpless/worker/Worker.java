@@ -27,6 +27,7 @@ import io.bumpless.worker.region.AssignmentUpdate;
 import io.bumpless.worker.region.ReplicaSet;
 import io.bumpless.worker.replica.ReplicaServices;
 import io.bumpless.worker.shadow.ShadowRuns;
+import io.bumpless.worker.snapshot.IncrementalPolicy;
 import io.bumpless.worker.snapshot.StateOperations;
 import io.bumpless.worker.transfer.ArchiveRepair;
 import io.bumpless.worker.transfer.ExportCopier;
@@ -75,10 +76,14 @@ public final class Worker implements Role {
   private volatile boolean isPauseMasked = true;
 
   public Worker(Environment environment, Topology topology) {
+    this(environment, topology, IncrementalPolicy.DEFAULT);
+  }
+
+  public Worker(Environment environment, Topology topology, IncrementalPolicy incrementalPolicy) {
     artifacts = new ArtifactStore(environment, topology.getNames(NodeRole.MANAGER));
     CodeCache codeCache = new CodeCache(environment.scheduler(), artifacts);
     inspector = new Inspector(environment, codeCache);
-    replicas = new ReplicaSet(environment, codeCache, this::scheduleReport);
+    replicas = new ReplicaSet(environment, codeCache, incrementalPolicy, this::scheduleReport);
     services = replicas.getServices();
     imageServer = new ImageServer(environment, replicas, services.store(), services.pacer());
     stateOperations =
@@ -117,7 +122,7 @@ public final class Worker implements Role {
     Scheduler scheduler = services.environment().scheduler();
     artifacts.start();
     services.store().load();
-    services.store().verifySnapshots(services.pacer());
+    services.store().verifySnapshots(services.pacer(), imageServer::hasReaders);
     services.hub().start();
     services.pacer().start();
     scheduler.execute(Scheduler.Lane.COMPUTE, WarmUp::linkEngine, () -> {});

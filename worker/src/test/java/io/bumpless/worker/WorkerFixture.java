@@ -42,7 +42,7 @@ import org.jspecify.annotations.Nullable;
 final class WorkerFixture {
   static final Timing TIMING = new Timing(20, 100_000, 40_000);
   static final WorkerAssignment.CheckpointSchedule CHECKPOINTS =
-      new WorkerAssignment.CheckpointSchedule(ScriptedEdge.SNAPSHOT_INTERVAL_TICKS, 0);
+      new WorkerAssignment.CheckpointSchedule(ScriptedEdge.SNAPSHOT_INTERVAL_TICKS, 0, 10_000_000);
   private static final List<String> WORKERS = List.of("a", "b", "c", "d");
 
   private record Configuration(

@@ -107,7 +107,8 @@ public final class PlanCommand extends OperatorCommand {
                 List.of("state to migrate", Text.formatBytes(plan.migratedStateBytes())),
                 List.of("state to delete", String.join(" and ", deletions)),
                 List.of("deadline margin", margins),
-                List.of("expected duration", Text.formatDuration(plan.expectedDurationUs()))))
+                List.of("expected duration", Text.formatDuration(plan.expectedDurationUs())),
+                List.of("recovery time", Text.formatDuration(plan.expectedRecoveryUs()))))
         + formatLines("warning: ", plan.warnings());
   }
 

@@ -1,9 +1,9 @@
 package io.bumpless.cli.operator;
 
-import io.bumpless.model.StepRate;
 import io.bumpless.cli.ExitCode;
 import io.bumpless.cli.Text;
 import io.bumpless.client.operator.OperatorClient;
+import io.bumpless.model.StepRate;
 import io.bumpless.model.Timing;
 import io.bumpless.protocol.api.ChangeStatus;
 import io.bumpless.protocol.api.ClusterStatus;
@@ -197,7 +197,9 @@ public final class StatusCommand extends OperatorCommand {
 
   private static String describeWcet(ComponentStatus component) {
     StepRate rate = component.rate();
-    return component.wcetUs() + " us" + (rate.hasLongPeriod() ? " every " + rate.periodTicks() + " ticks" : "");
+    return component.wcetUs()
+        + " us"
+        + (rate.hasLongPeriod() ? " every " + rate.periodTicks() + " ticks" : "");
   }
 
   private static String describeSteps(ComponentStatus.Steps steps) {

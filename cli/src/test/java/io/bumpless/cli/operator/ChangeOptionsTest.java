@@ -44,6 +44,7 @@ class ChangeOptionsTest {
             0,
             0,
             0,
+            0,
             new TreeMap<>(),
             null);
 

@@ -49,6 +49,10 @@ public final class SlabAllocator {
     return ((long) slabCount << slabShift) * Long.BYTES;
   }
 
+  public long getUsedBytes() {
+    return nextPosition * Long.BYTES;
+  }
+
   public void free() {
     for (int i = 0; i < slabCount; i++) {
       if (i == 0) {

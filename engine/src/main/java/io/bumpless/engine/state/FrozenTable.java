@@ -81,13 +81,21 @@ public final class FrozenTable {
     return recordBytes;
   }
 
+  int getChunkBytes() {
+    return Long.BYTES << chunkShift;
+  }
+
   int getChunk(long offset) {
     return (int) ((offset / Long.BYTES) >>> chunkShift);
   }
 
   /** Must precede {@link #getNewestEntry} in each read. */
   void copyLiveBytes(long offset, MemorySegment target) {
-    MemorySegment.copy(live, offset, target, 0, target.byteSize());
+    copyLiveBytes(offset, target, 0, target.byteSize());
+  }
+
+  void copyLiveBytes(long offset, MemorySegment target, long targetOffset, long length) {
+    MemorySegment.copy(live, offset, target, targetOffset, length);
     VarHandle.loadLoadFence();
   }
 
@@ -176,7 +184,7 @@ public final class FrozenTable {
     VarHandle.storeStoreFence();
   }
 
-  private void applyEntries(int chunk, long targetStart, MemorySegment target) {
+  void applyEntries(int chunk, long targetStart, MemorySegment target) {
     long entry = getNewestEntry(chunk);
     while (entry != NO_ENTRY) {
       entry = applyEntry(chunk, entry, targetStart, target);

@@ -205,7 +205,7 @@ public final class TableSet extends ReferenceCounted {
   private void beginSharedStep() {
     notifyObservers();
     for (int i = snapshots.size() - 1; i >= 0; i--) {
-      if (!snapshots.get(i).tryAddReference()) {
+      if (!snapshots.get(i).tryBeginStep()) {
         snapshots.remove(i);
       }
     }

@@ -135,11 +135,13 @@ public final class AssignmentBuilder {
     RegionMap regions = layout.getRegionMap();
     boolean isRegrouped = !regions.hasSameEdges(previous.getRegionMap());
     Set<Integer> movedRegionIds = findMovedRegionIds(layout, streamIds);
+    boolean keepsSchedules =
+        layout.getCheckpointSchedules().hasSameSchedules(previous.getCheckpointSchedules());
     Map<Integer, RegionSummary> removed = new HashMap<>(summariesByRegion);
     summariesByRegion = new LinkedHashMap<>();
     for (Region region : regions.getRegions()) {
       RegionSummary old = removed.remove(region.getId());
-      if (old != null && old.region() == region) {
+      if (old != null && old.region() == region && keepsSchedules) {
         summariesByRegion.put(region.getId(), old);
         continue;
       }

@@ -33,13 +33,11 @@ public final class Layout {
   /** The count of disks that hold each stored state. */
   static final int COPY_COUNT = 2;
 
-  /** The mean rate at which a replica writes snapshots. */
-  private static final long SNAPSHOT_BYTES_PER_SECOND = 16 << 20;
-
   private final DesiredState desired;
   private final Topology topology;
   private final Deployment overlap;
   private final Duration checkpointInterval;
+  private final CheckpointSchedules checkpointSchedules;
   private final RegionMap regions;
   private final RegionMap appliedRegions;
   private final SavedStateLayout savedStates;
@@ -83,6 +81,11 @@ public final class Layout {
         before.components(), overlap.components(), component -> component.hosting().getHolders());
     countUses(before.groups(), overlap.groups(), GroupPlan::gateways);
     int[] changedIds = IdMap.findChangedIds(before.components(), overlap.components());
+    checkpointSchedules =
+        (previous == null
+                ? CheckpointSchedules.createEmpty(checkpointInterval)
+                : previous.checkpointSchedules)
+            .updateTo(desired.getTiming(), before, overlap, changedIds);
     disputedCount =
         (previous == null ? 0 : previous.disputedCount)
             + countDisputed(overlap, changedIds)
@@ -183,27 +186,12 @@ public final class Layout {
     return requiredCopyCount;
   }
 
-  /**
-   * Intervals differ by powers of two, so that a region that grows keeps some of its snapshot
-   * ticks. Regions take turns, so that no tick pays for the snapshots of all; the golden ratio
-   * spreads any identifiers.
-   */
+  public CheckpointSchedules getCheckpointSchedules() {
+    return checkpointSchedules;
+  }
+
   public WorkerAssignment.CheckpointSchedule getCheckpointSchedule(Region region) {
-    long stateBytes =
-        region.components().stream()
-            .mapToLong(
-                component ->
-                    Math.max(component.profile().stateBytes(), component.trust().cutStateBytes()))
-            .max()
-            .orElse(0);
-    long multiple = 1;
-    while (multiple * checkpointInterval.toMillis() * SNAPSHOT_BYTES_PER_SECOND / 1000
-        < stateBytes) {
-      multiple *= 2;
-    }
-    long baseTicks = desired.getTiming().countTicks(checkpointInterval.toMillis() * 1000);
-    return new WorkerAssignment.CheckpointSchedule(
-        multiple * baseTicks, (long) (((region.getId() * 0.618034) % 1) * baseTicks));
+    return checkpointSchedules.getSchedule(region);
   }
 
   private static int countDisputed(Deployment deployment, int[] streamIds) {

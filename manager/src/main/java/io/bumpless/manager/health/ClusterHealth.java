@@ -228,7 +228,8 @@ public record ClusterHealth(
   }
 
   private boolean isCutOverdue(Region region) {
-    long maxAgeTicks = MAX_CUT_AGE_INTERVALS * layout.getCheckpointSchedule(region).intervalTicks();
+    long maxAgeTicks =
+        MAX_CUT_AGE_INTERVALS * layout.getCheckpointSchedules().getLongestIntervalTicks(region);
     for (GatewayAssignment.GroupPlan group : region.groups()) {
       long startTick =
           Math.max(group.cutTick(), group.revisions().getFirst().epoch().activationTick());

@@ -89,7 +89,7 @@ public final class Maintainer {
             () ->
                 planRound(
                     new Evidence(layout, observation, silentLinks), committedGroupIds, allowsCuts),
-            this::finishRound);
+            round -> finishRound(round, layout));
   }
 
   /**
@@ -194,7 +194,7 @@ public final class Maintainer {
     return isDisputed;
   }
 
-  private void finishRound(Round round) {
+  private void finishRound(Round round, Layout layout) {
     isRunning = false;
     LogEntry.Maintain maintenance = round.maintenance();
     if (!round.resolution().isEmpty()) {
@@ -211,7 +211,8 @@ public final class Maintainer {
       return;
     }
     if (!maintenance.cuts().isEmpty()) {
-      nextCutNs = getMonotonicNs() + context.settings().checkpointInterval().toNanos() / 2;
+      nextCutNs =
+          getMonotonicNs() + layout.getCheckpointSchedules().getShortestInterval().toNanos() / 2;
     }
     for (SavedStates.Image image : maintenance.savedImages()) {
       if (image.isDiscarded()) {

@@ -45,6 +45,7 @@ public record Plan(
             0,
             0,
             0,
+            0,
             new TreeMap<>(),
             null),
         null,

@@ -9,6 +9,7 @@ import io.bumpless.model.Timing;
 import io.bumpless.model.Topology;
 import io.bumpless.model.analysis.Admission;
 import io.bumpless.model.analysis.Mode;
+import io.bumpless.model.analysis.RecoveryEstimate;
 import io.bumpless.model.placement.Placement;
 import io.bumpless.protocol.api.PlanReport;
 import java.util.ArrayList;
@@ -54,13 +55,17 @@ final class PlanReporter {
     return createdBytes + movedBytes + migratedBytes;
   }
 
-  PlanReport createReport(Transition transition, Admission admission, List<String> otherRefusals) {
+  PlanReport createReport(
+      Transition transition, Placement.Result placed, List<String> otherRefusals) {
+    Admission admission = placed.admission();
+    RecoveryEstimate recovery = RecoveryEstimate.compute(placed.mode(), admission.workerLoadsUs());
     refusals.addAll(otherRefusals);
     refusals.addAll(describeRefusals(admission));
     if (!admission.listRefusals().isEmpty()) {
       describeUnusedWorkers().ifPresent(refusals::add);
     }
     warnings.addAll(admission.warnings());
+    recovery.findWarning(request.network().timing()).ifPresent(warnings::add);
     return new PlanReport(
         request.desired().deployment().getEpoch().number(),
         refusals,
@@ -78,6 +83,7 @@ final class PlanReporter {
         admission.marginDuringUs(),
         admission.marginAfterUs(),
         estimateDurationUs(request.network().timing(), getPreparedBytes()),
+        recovery.durationUs(),
         admission.workerLoadsUs(),
         admission.criticalPath());
   }
@@ -86,10 +92,12 @@ final class PlanReporter {
   static PlanReport reportInitialNetwork(Placement.Result placed) {
     Mode mode = placed.mode();
     Admission admission = placed.admission();
+    RecoveryEstimate recovery = RecoveryEstimate.compute(mode, admission.workerLoadsUs());
     return new PlanReport(
         0,
         describeRefusals(admission),
-        admission.warnings(),
+        Stream.concat(admission.warnings().stream(), recovery.findWarning(mode.timing()).stream())
+            .toList(),
         mode.tasks().stream().map(Mode.Task::name).sorted().toList(),
         List.of(),
         List.of(),
@@ -104,6 +112,7 @@ final class PlanReporter {
         admission.marginAfterUs(),
         estimateDurationUs(
             mode.timing(), mode.tasks().stream().mapToLong(Mode.Task::stateBytes).sum()),
+        recovery.durationUs(),
         admission.workerLoadsUs(),
         admission.criticalPath());
   }

@@ -134,7 +134,7 @@ final class TransitionPlanner {
             epoch,
             createScope(edits, groupPlans));
 
-    PlanReport report = reporter.createReport(transition, placed.admission(), checkPayloadTypes());
+    PlanReport report = reporter.createReport(transition, placed, checkPayloadTypes());
     return new Plan(
         report,
         report.refusals().isEmpty() ? transition : null,

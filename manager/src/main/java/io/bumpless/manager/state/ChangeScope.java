@@ -10,7 +10,8 @@ import java.util.stream.Collectors;
  *
  * @param isGlobal true if it locks the whole cluster
  * @param names the entries that it edits, and their neighbors
- * @param replacedNames the components whose output stream it creates or ends, or whose rate it edits
+ * @param replacedNames the components whose output stream it creates or ends, or whose rate it
+ *     edits
  * @param delayedProducerNames the components that its edited ones read as delayed inputs, which is
  *     a shared lock
  */

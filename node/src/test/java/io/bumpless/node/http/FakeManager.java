@@ -1,8 +1,8 @@
 package io.bumpless.node.http;
 
-import io.bumpless.model.StepRate;
 import io.bumpless.model.Network;
 import io.bumpless.model.NodeRole;
+import io.bumpless.model.StepRate;
 import io.bumpless.model.Timing;
 import io.bumpless.protocol.api.ArtifactContent;
 import io.bumpless.protocol.api.ArtifactUpload;
@@ -234,6 +234,9 @@ final class FakeManager {
             hosts,
             8,
             5000,
-            steps, List.of(), List.of(), StepRate.EVERY_TICK));
+            steps,
+            List.of(),
+            List.of(),
+            StepRate.EVERY_TICK));
   }
 }

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *     deleted
  * @param deletedTables for those of them that keep the rest of their state, the deleted tables
  * @param marginBeforeUs the deadline minus the worst response time bound; likewise during and after
+ * @param expectedRecoveryUs from a restart of all nodes until cycles are on time, after the change
  * @param workerLoadsUs each used worker's stepping time per tick, after the change
  * @param criticalPath the path with the least margin after the change; null if none was analyzed
  */
@@ -33,6 +34,7 @@ public record PlanReport(
     long marginDuringUs,
     long marginAfterUs,
     long expectedDurationUs,
+    long expectedRecoveryUs,
     SortedMap<String, Long> workerLoadsUs,
     @Nullable CriticalPath criticalPath) {
   public PlanReport withWarnings(List<String> newWarnings) {
@@ -53,6 +55,7 @@ public record PlanReport(
         marginDuringUs,
         marginAfterUs,
         expectedDurationUs,
+        expectedRecoveryUs,
         workerLoadsUs,
         criticalPath);
   }

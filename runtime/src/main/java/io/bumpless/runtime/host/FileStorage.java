@@ -66,6 +66,11 @@ public final class FileStorage implements Storage, Closeable {
   }
 
   @Override
+  public boolean contains(String name) {
+    return Files.exists(directory.resolve(name));
+  }
+
+  @Override
   public void rename(String sourceName, String targetName) throws IOException {
     Files.move(
         directory.resolve(sourceName),

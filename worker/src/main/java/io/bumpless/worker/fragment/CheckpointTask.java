@@ -1,5 +1,7 @@
 package io.bumpless.worker.fragment;
 
+import static java.util.Objects.requireNonNull;
+
 import io.bumpless.protocol.WorkerAssignment;
 import io.bumpless.worker.replica.Replica;
 import io.bumpless.worker.replica.ReplicaServices;
@@ -44,10 +46,10 @@ final class CheckpointTask implements Runnable {
   private void writeSnapshots(int endSlot) {
     for (; nextSlot < endSlot; nextSlot++) {
       Replica replica = replicas[nextSlot];
-      if (replica.hasStateAfter(tick)
-          && tick > replica.getPlan().cutTick()
-          && services.writer().isSnapshotNeeded(replica.getStreamId(), tick, schedule)) {
-        services.writer().write(replica.openImage());
+      if (replica.hasStateAfter(tick) && tick > replica.getPlan().cutTick()) {
+        services
+            .writer()
+            .writeScheduled(replica.getPlan(), tick, requireNonNull(replica.getState()), schedule);
       }
     }
   }

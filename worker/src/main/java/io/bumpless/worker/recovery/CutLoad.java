@@ -3,6 +3,7 @@ package io.bumpless.worker.recovery;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.engine.Instance;
+import io.bumpless.engine.State;
 import io.bumpless.engine.StateBuilder;
 import io.bumpless.engine.loader.ClassScope;
 import io.bumpless.model.ComponentDefinition;
@@ -14,8 +15,9 @@ import io.bumpless.worker.replica.RecoveryPath;
 import io.bumpless.worker.replica.Replica;
 import io.bumpless.worker.replica.ReplicaRevision;
 import io.bumpless.worker.replica.ReplicaServices;
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 
@@ -27,22 +29,25 @@ final class CutLoad extends StateLoad {
 
   private static final long SLICE_BYTES = 2 << 20;
 
+  /** A plan may name a newer image by the end of the load. */
+  private final Map<Replica, TransferMessage.Selector> imagesByReplica = new LinkedHashMap<>();
+
   /** Each replica must be {@link #isLoadable}. */
   CutLoad(ReplicaServices services, List<Replica> replicas, Consumer<Boolean> onEnd) {
     super(services, replicas, onEnd);
-    List<Replica> snapshotReplicas = new ArrayList<>();
     for (Replica replica : replicas) {
       replica.startLoading(replica.getReplayTick());
-      if (replica.getPlan().baseImage() == null) {
+      TransferMessage.Selector image = replica.getPlan().baseImage();
+      if (image == null) {
         createInitialState(replica);
 
       } else {
-        snapshotReplicas.add(replica);
+        imagesByReplica.put(replica, image);
       }
     }
-    if (!snapshotReplicas.isEmpty()) {
+    if (!imagesByReplica.isEmpty()) {
       services.countPath(RecoveryPath.LOADED_FROM_CUT);
-      readImages(snapshotReplicas);
+      readImages();
     }
   }
 
@@ -74,11 +79,19 @@ final class CutLoad extends StateLoad {
     }
   }
 
-  private void readImages(List<Replica> targets) {
-    List<TransferMessage.Selector> selectors =
-        targets.stream().map(replica -> requireNonNull(replica.getPlan().baseImage())).toList();
+  @Override
+  void continueSnapshots(Replica replica, State state) {
+    TransferMessage.Selector image = imagesByReplica.get(replica);
+    boolean isTemporary = replica.getStatistics() == null;
+    if (image != null && !isTemporary) {
+      services.writer().continueFromStored(replica.getPlan(), image, state);
+    }
+  }
+
+  private void readImages() {
+    List<TransferMessage.Selector> selectors = List.copyOf(imagesByReplica.values());
     startDownload(
-        targets,
+        List.copyOf(imagesByReplica.keySet()),
         sink ->
             services
                 .imageClient()

@@ -51,6 +51,11 @@ final class PeerLoad extends StateLoad {
   }
 
   @Override
+  void continueSnapshots(Replica replica, State state) {
+    services.writer().continueFromCopy(replica.getPlan(), tick, state);
+  }
+
+  @Override
   void addState(Replica replica, State state) {
     if (isLoading) {
       super.addState(replica, state);

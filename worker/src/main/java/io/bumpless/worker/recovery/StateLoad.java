@@ -23,6 +23,7 @@ import org.slf4j.LoggerFactory;
  */
 abstract class StateLoad {
   private static final Logger LOGGER = LoggerFactory.getLogger(StateLoad.class);
+  private static final long MIN_LOGGED_BYTES = 64 << 20;
 
   final ReplicaServices services;
   final List<Replica> replicas;
@@ -30,6 +31,7 @@ abstract class StateLoad {
   private final Consumer<Boolean> onEnd;
   private final Map<Replica, State> states = new LinkedHashMap<>();
   private final List<Sink> sinks = new ArrayList<>();
+  private final long startNs;
   private boolean isEnded;
 
   /** {@code onEnd} learns whether the states were installed. */
@@ -37,6 +39,7 @@ abstract class StateLoad {
     this.services = services;
     this.replicas = replicas;
     this.onEnd = onEnd;
+    startNs = services.environment().clock().getMonotonicNs();
   }
 
   /** Stops, and leaves the replicas that have begun to load without a state. */
@@ -84,6 +87,9 @@ abstract class StateLoad {
   /** Runs when the sources of a download have opened its images. */
   void handleOpened() {}
 
+  /** Lets the snapshots of {@code state}, which is about to be installed, be incremental. */
+  abstract void continueSnapshots(Replica replica, State state);
+
   /** Runs when the image of {@code target} has the right digest, but cannot become a state. */
   void handleInvalidImage(Replica target, String reason) {
     LOGGER.error("Cannot restore the state of streamId={}: {}", target.getStreamId(), reason);
@@ -98,8 +104,22 @@ abstract class StateLoad {
     states.put(replica, state);
     if (states.size() == replicas.size()) {
       isEnded = true;
+      logLargeLoad();
+      states.forEach(this::continueSnapshots);
       states.forEach(Replica::installState);
       onEnd.accept(true);
+    }
+  }
+
+  private void logLargeLoad() {
+    long sizeBytes = states.values().stream().mapToLong(State::getSizeBytes).sum();
+    if (sizeBytes >= MIN_LOGGED_BYTES) {
+      LOGGER.info(
+          "{} has loaded {} MiB of state in {} ms; the next tick is {}",
+          getClass().getSimpleName(),
+          sizeBytes >> 20,
+          (services.environment().clock().getMonotonicNs() - startNs) / 1_000_000,
+          replicas.getFirst().getNextTick());
     }
   }
 

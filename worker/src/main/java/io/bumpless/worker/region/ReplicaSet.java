@@ -15,6 +15,7 @@ import io.bumpless.worker.rehearsal.ReplicaDirectory;
 import io.bumpless.worker.replica.RecoveryPath;
 import io.bumpless.worker.replica.Replica;
 import io.bumpless.worker.replica.ReplicaServices;
+import io.bumpless.worker.snapshot.IncrementalPolicy;
 import io.bumpless.worker.snapshot.SnapshotImage;
 import io.bumpless.worker.transfer.LiveStates;
 import java.util.ArrayList;
@@ -69,12 +70,14 @@ public final class ReplicaSet implements StreamListener, LiveStates, ReplicaDire
   private final Int2ObjectHashMap<Member> members = new Int2ObjectHashMap<>();
 
   /** {@code onProgress} runs when the status may have changed. */
-  public ReplicaSet(Environment environment, CodeCache codeCache, Runnable onProgress) {
+  public ReplicaSet(
+      Environment environment, CodeCache codeCache, IncrementalPolicy policy, Runnable onProgress) {
     this.onProgress = onProgress;
     services =
         ReplicaServices.create(
             environment,
             codeCache,
+            policy,
             this,
             () -> regions.values().forEach(RegionRunner::handleActivation));
     preparations = new PreparationSet(services, this, onProgress);

@@ -8,6 +8,7 @@ import io.bumpless.worker.scheduling.JobScheduler;
 import io.bumpless.worker.scheduling.Pacer;
 import io.bumpless.worker.snapshot.CheckpointStore;
 import io.bumpless.worker.snapshot.CheckpointWriter;
+import io.bumpless.worker.snapshot.IncrementalPolicy;
 import io.bumpless.worker.snapshot.SavedStateStore;
 import io.bumpless.worker.statistics.WorkerStatistics;
 import io.bumpless.worker.transfer.ImageClient;
@@ -32,13 +33,14 @@ public record ReplicaServices(
   public static ReplicaServices create(
       Environment environment,
       CodeCache codeCache,
+      IncrementalPolicy incrementalPolicy,
       StreamListener listener,
       Runnable onActivation) {
     StreamHub hub = new StreamHub(environment, listener);
     Pacer pacer = new Pacer(environment.clock(), environment.scheduler());
     EpochTable epochs = new EpochTable(hub, onActivation);
     CheckpointStore store = new CheckpointStore(environment);
-    CheckpointWriter writer = new CheckpointWriter(environment, store, pacer);
+    CheckpointWriter writer = new CheckpointWriter(environment, store, pacer, incrementalPolicy);
     return new ReplicaServices(
         environment,
         hub,

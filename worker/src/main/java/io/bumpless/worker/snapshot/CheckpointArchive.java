@@ -1,5 +1,7 @@
 package io.bumpless.worker.snapshot;
 
+import static java.util.Objects.requireNonNull;
+
 import io.bumpless.protocol.SavedStateId;
 import io.bumpless.protocol.StateOperation;
 import io.bumpless.protocol.StateResult;
@@ -23,11 +25,11 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps about one snapshot of each component per 85 minutes for 8 days, from which operators replay
@@ -36,9 +38,7 @@ import org.jspecify.annotations.Nullable;
  * confined to {@link Scheduler.Lane#DISK}.
  */
 public final class CheckpointArchive {
-  /**
-   * A region writes one snapshot in each interval of this length, or of a power of two times it.
-   */
+  /** Every region writes a snapshot within this time from the start of an archive interval. */
   private static final long BASE_INTERVAL_SECONDS = 10;
 
   private static final long ARCHIVE_INTERVAL_SECONDS = 512 * BASE_INTERVAL_SECONDS;
@@ -46,6 +46,7 @@ public final class CheckpointArchive {
   private static final Duration LEASE = Duration.ofMinutes(5);
   private static final String NAME_PREFIX = "archived-";
   private static final int MAX_LISTED_TICKS_PER_STREAM = 8;
+  private static final int MAX_CHAIN_READ_COUNT = 4;
 
   /** The archive takes at most this part of the file system, and leaves as much free. */
   private static final int DISK_SHARE_DIVISOR = 10;
@@ -62,6 +63,9 @@ public final class CheckpointArchive {
 
   /** Released files that an operator may still read. A restart deletes them. */
   private final List<CheckpointFile.Index> leasedFiles = new ArrayList<>();
+
+  /** The chains of deltas that operators are reading part by part, least recently read first. */
+  private final SequencedMap<List<DiskImage.Layer>, DiskImage> chainReads = new LinkedHashMap<>();
 
   private volatile int rateHz = 1;
   private boolean isLoaded;
@@ -121,42 +125,60 @@ public final class CheckpointArchive {
     deleteExpiredFiles(getNewestTick(index) - getRetentionTicks());
   }
 
+  /** The many deltas of a chain must not displace the archived snapshots from the answer. */
   List<StoredSnapshot> findSnapshots(SnapshotQuery query) throws IOException {
-    Map<Integer, NavigableMap<Long, StoredSnapshot>> snapshotsByStream = new TreeMap<>();
-    query.streamIds().forEach(streamId -> snapshotsByStream.put(streamId, new TreeMap<>()));
+    Map<Integer, NavigableMap<Long, CheckpointFile.Extent>> extentsByStream = new TreeMap<>();
+    query.streamIds().forEach(streamId -> extentsByStream.put(streamId, new TreeMap<>()));
     for (CheckpointFile.Index index : listFiles()) {
       for (CheckpointFile.Extent extent : index.extents()) {
-        NavigableMap<Long, StoredSnapshot> snapshots = snapshotsByStream.get(extent.streamId());
-        if (snapshots != null && extent.tick() <= query.maxTick()) {
+        NavigableMap<Long, CheckpointFile.Extent> extents = extentsByStream.get(extent.streamId());
+        if (extents != null && extent.tick() <= query.maxTick()) {
           if (liveFiles.containsKey(index.name())) {
             renewLease(extent.tick());
           }
-          snapshots.put(
-              extent.tick(),
-              new StoredSnapshot(
-                  environment.nodeName(), extent.streamId(), extent.tick(), extent.sizeBytes()));
+          extents.merge(extent.tick(), extent, CheckpointArchive::preferWholeImage);
         }
       }
     }
-    return snapshotsByStream.values().stream()
-        .flatMap(
-            snapshots ->
-                snapshots.descendingMap().values().stream().limit(MAX_LISTED_TICKS_PER_STREAM))
-        .toList();
+    List<StoredSnapshot> found = new ArrayList<>();
+    for (NavigableMap<Long, CheckpointFile.Extent> extents : extentsByStream.values()) {
+      int[] countsByKind = new int[2];
+      for (CheckpointFile.Extent extent : extents.descendingMap().values()) {
+        if (countsByKind[extent.delta() == null ? 0 : 1]++ < MAX_LISTED_TICKS_PER_STREAM) {
+          found.add(
+              new StoredSnapshot(
+                  environment.nodeName(),
+                  extent.streamId(),
+                  extent.tick(),
+                  extent.getImageBytes()));
+        }
+      }
+    }
+    return found;
   }
 
   StateResult readPart(StateOperation.ReadSnapshot request) throws IOException {
-    SnapshotImage image = findImage(request.streamId(), request.tick());
-    if (image == null) {
+    List<DiskImage.Layer> layers =
+        LayerResolver.findLayers(
+            listFiles(),
+            new TransferMessage.Selector(request.streamId(), request.tick(), request.tick(), null));
+    if (layers.isEmpty()) {
       return new StateResult.Refused(
           "the snapshot of tick " + request.tick() + " has been deleted");
     }
-    renewLease(request.tick());
-    try {
-      return StateExporter.readPart(image, request.offset());
-    } finally {
+    layers.forEach(layer -> renewLease(layer.extent().tick()));
+    DiskImage image = chainReads.remove(layers);
+    image = image == null ? DiskImage.create(environment.storage(), layers) : image;
+    StateResult result = StateExporter.readPart(image, request.offset());
+    if (layers.size() > 1 && request.offset() + StateOperation.PART_BYTES < image.getSizeBytes()) {
+      chainReads.put(layers, image);
+    } else {
       image.close();
     }
+    if (chainReads.size() > MAX_CHAIN_READ_COUNT) {
+      requireNonNull(chainReads.pollFirstEntry()).getValue().close();
+    }
+    return result;
   }
 
   /** Answers {@code request} with at most {@code maxImageCount} archived snapshots. */
@@ -182,15 +204,16 @@ public final class CheckpointArchive {
   }
 
   /** Returns those of {@code images} that are archived, not yet opened. */
-  public List<CheckpointFile.Image> findArchivedImages(List<TransferMessage.Image> images)
-      throws IOException {
+  public List<DiskImage> findArchivedImages(List<TransferMessage.Image> images) throws IOException {
     loadIndexes();
     Set<TransferMessage.Image> remaining = new HashSet<>(images);
-    List<CheckpointFile.Image> found = new ArrayList<>();
+    List<DiskImage> found = new ArrayList<>();
     for (CheckpointFile.Index index : listOfferedFiles()) {
       for (CheckpointFile.Extent extent : index.extents()) {
         if (remaining.remove(describeImage(extent))) {
-          found.add(new CheckpointFile.Image(environment.storage(), index.name(), extent));
+          found.add(
+              new CheckpointFile.Image(
+                  environment.storage(), new DiskImage.Layer(index.name(), extent)));
         }
       }
     }
@@ -200,7 +223,8 @@ public final class CheckpointArchive {
   /** Stops offering {@code image}, which failed a read, until the next restart. */
   public void excludeUnreadable(SnapshotImage image) {
     for (CheckpointFile.Index index : List.copyOf(archivedFiles)) {
-      if (image instanceof CheckpointFile.Image read && read.getFileName().equals(index.name())) {
+      if (image instanceof DiskImage read
+          && read.getLastReadLayer().fileName().equals(index.name())) {
         archivedFiles.remove(index);
         archivedFiles.add(
             new CheckpointFile.Index(
@@ -235,15 +259,9 @@ public final class CheckpointArchive {
     return new TransferMessage.Image(extent.streamId(), extent.tick(), extent.sizeBytes());
   }
 
-  private @Nullable SnapshotImage findImage(int streamId, long tick) throws IOException {
-    for (CheckpointFile.Index index : listFiles()) {
-      for (CheckpointFile.Extent extent : index.extents()) {
-        if (extent.streamId() == streamId && extent.tick() == tick) {
-          return new CheckpointFile.Image(environment.storage(), index.name(), extent);
-        }
-      }
-    }
-    return null;
+  private static CheckpointFile.Extent preferWholeImage(
+      CheckpointFile.Extent first, CheckpointFile.Extent second) {
+    return first.delta() == null ? first : second;
   }
 
   private void renewLease(long tick) {
@@ -258,6 +276,9 @@ public final class CheckpointArchive {
   private void deleteExpiredLeases() throws IOException {
     long nowNs = environment.clock().getMonotonicNs();
     requestTimesByTick.values().removeIf(requestNs -> nowNs - requestNs > LEASE.toNanos());
+    while (requestTimesByTick.isEmpty() && !chainReads.isEmpty()) {
+      requireNonNull(chainReads.pollFirstEntry()).getValue().close();
+    }
     for (Iterator<CheckpointFile.Index> files = leasedFiles.iterator(); files.hasNext(); ) {
       CheckpointFile.Index index = files.next();
       if (!isLeased(index)) {
@@ -273,7 +294,11 @@ public final class CheckpointArchive {
   }
 
   boolean isArchived(CheckpointFile.Extent extent) {
-    return extent.tick() / rateHz % ARCHIVE_INTERVAL_SECONDS < BASE_INTERVAL_SECONDS;
+    return extent.delta() == null && isArchivedTick(extent.tick());
+  }
+
+  boolean isArchivedTick(long tick) {
+    return tick / rateHz % ARCHIVE_INTERVAL_SECONDS < BASE_INTERVAL_SECONDS;
   }
 
   private List<CheckpointFile.Index> listFiles() throws IOException {

@@ -2,6 +2,7 @@ package io.bumpless.worker.snapshot;
 
 import static java.util.Objects.requireNonNull;
 
+import io.bumpless.model.Since;
 import io.bumpless.protocol.Codec;
 import io.bumpless.protocol.FormatVersions;
 import io.bumpless.runtime.Environment;
@@ -14,11 +15,12 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The format of a checkpoint file: snapshot images one after another, their {@link Index}, and a
- * footer with the index's length and checksum, the format version and a magic number.
+ * The format of a checkpoint file: images one after another or one {@link Delta}, their {@link
+ * Index}, and a footer with the index's length and checksum, the format version and a magic number.
  */
 public final class CheckpointFile {
   public static final String NAME_PREFIX = "checkpoint-";
@@ -30,13 +32,25 @@ public final class CheckpointFile {
   private static final int FOOTER_BYTES = 4 * Integer.BYTES;
   private static final Codec<Index> INDEX_CODEC = Codec.of(Index.class);
 
-  /** Where an image lies in the file, with the CRC-32C of each of its blocks. */
+  /**
+   * Where a snapshot lies in the file, with the CRC-32C of each stored block.
+   *
+   * @param delta null if those blocks are the whole image
+   */
   public record Extent(
-      int streamId, long tick, long position, long sizeBytes, int[] blockChecksums) {
+      int streamId,
+      long tick,
+      long position,
+      long sizeBytes,
+      int[] blockChecksums,
+      @Since(2) @Nullable Delta delta) {
+    /** Returns the digest of the whole image. */
     public int computeDigest() {
-      ImageDigest digest = new ImageDigest();
-      digest.addBlockChecksums(blockChecksums);
-      return digest.getValue();
+      return delta == null ? ImageDigest.computeValue(blockChecksums) : delta.digest();
+    }
+
+    long getImageBytes() {
+      return delta == null ? sizeBytes : delta.getImageBytes();
     }
   }
 
@@ -72,7 +86,7 @@ public final class CheckpointFile {
         return null;
       }
       ChecksummedFrame.checkVersion(name, version, FORMAT_VERSION);
-      return INDEX_CODEC.decode(index);
+      return Codec.of(Index.class, version).decode(index);
     }
   }
 
@@ -83,6 +97,8 @@ public final class CheckpointFile {
     private final Storage storage;
     private final String suffix;
     private final List<Extent> extents = new ArrayList<>();
+    private final IntArrayList currentChecksums = new IntArrayList();
+    private @Nullable Extent current;
     private @Nullable StorageFile file;
     private long position;
 
@@ -91,18 +107,26 @@ public final class CheckpointFile {
       this.suffix = Long.toHexString(environment.random().nextLong());
     }
 
-    public void startImage(int streamId, long tick, long sizeBytes) {
-      int blockCount = (int) Math.ceilDiv(sizeBytes, SnapshotImage.BLOCK_BYTES);
-      extents.add(new Extent(streamId, tick, position, sizeBytes, new int[blockCount]));
+    public void startImage(int streamId, long tick) {
+      finishExtent(null);
+      current = new Extent(streamId, tick, position, 0, new int[0], null);
     }
 
     /** Appends whole blocks, or the rest, of the current image. */
     public void writeBlocks(byte[] bytes, int start, int length) throws IOException {
-      Extent extent = extents.getLast();
-      int blockIndex = (int) ((position - extent.position()) / SnapshotImage.BLOCK_BYTES);
-      int[] checksums = Checksums.computeBlockChecksums(bytes, start, length);
-      System.arraycopy(checksums, 0, extent.blockChecksums(), blockIndex, checksums.length);
+      for (int checksum : Checksums.computeBlockChecksums(bytes, start, length)) {
+        currentChecksums.addInt(checksum);
+      }
       append(ByteBuffer.wrap(bytes, start, length));
+    }
+
+    /** Ends the current image, whose blocks are the pages of {@code delta}. */
+    void declareDelta(Delta delta) {
+      finishExtent(delta);
+    }
+
+    long getSizeBytes() {
+      return position;
     }
 
     public Index finish() throws IOException {
@@ -110,6 +134,7 @@ public final class CheckpointFile {
     }
 
     Index finish(String namePrefix) throws IOException {
+      finishExtent(null);
       Index index = new Index(namePrefix + suffix, extents);
       byte[] encoded = INDEX_CODEC.encode(index);
       ByteBuffer trailer = ByteBuffer.allocate(encoded.length + FOOTER_BYTES).put(encoded);
@@ -131,6 +156,21 @@ public final class CheckpointFile {
       }
     }
 
+    private void finishExtent(@Nullable Delta delta) {
+      if (current != null) {
+        extents.add(
+            new Extent(
+                current.streamId(),
+                current.tick(),
+                current.position(),
+                position - current.position(),
+                currentChecksums.toIntArray(),
+                delta));
+        currentChecksums.clear();
+        current = null;
+      }
+    }
+
     private void append(ByteBuffer bytes) throws IOException {
       if (file == null) {
         file = storage.open(PARTIAL_PREFIX + suffix, Storage.AccessPattern.SEQUENTIAL);
@@ -141,19 +181,25 @@ public final class CheckpointFile {
     }
   }
 
-  /** One image of a file. Every block is verified as it is read. */
-  public static final class Image implements SnapshotImage {
+  /** The stored blocks of one extent. Every block is verified as it is read. */
+  public static final class Image implements DiskImage {
     private final Storage storage;
     private final String name;
     private final Extent extent;
     private @Nullable StorageFile file;
 
-    Image(Storage storage, String name, Extent extent) {
+    Image(Storage storage, Layer layer) {
       this.storage = storage;
-      this.name = name;
-      this.extent = extent;
+      name = layer.fileName();
+      extent = layer.extent();
     }
 
+    @Override
+    public Layer getLastReadLayer() {
+      return new Layer(name, extent);
+    }
+
+    @Override
     public int getDigest() {
       return extent.computeDigest();
     }
@@ -174,16 +220,12 @@ public final class CheckpointFile {
     }
 
     @Override
-    public Scheduler.Lane getLane() {
-      return Scheduler.Lane.DISK;
-    }
-
-    @Override
     public boolean read(long offset, byte[] target, int targetOffset, int length)
         throws IOException {
       // The page cache reads ahead, so thousands of small images do not each wait for the disk.
+      // It also spares each delta of a chain a buffer for direct I/O.
       Storage.AccessPattern pattern =
-          extent.sizeBytes() <= MAX_CACHED_IMAGE_BYTES
+          extent.sizeBytes() <= MAX_CACHED_IMAGE_BYTES || extent.delta() != null
               ? Storage.AccessPattern.RANDOM
               : Storage.AccessPattern.SEQUENTIAL;
       boolean isIntact = tryRead(pattern, offset, target, targetOffset, length);
@@ -199,15 +241,11 @@ public final class CheckpointFile {
       return isIntact;
     }
 
-    String getFileName() {
-      return name;
-    }
-
     private boolean tryRead(
         Storage.AccessPattern pattern, long offset, byte[] target, int targetOffset, int length)
         throws IOException {
       if (file == null) {
-        if (!storage.list(name).contains(name)) {
+        if (!storage.contains(name)) {
           return false;
         }
         file = storage.open(name, pattern);
@@ -219,9 +257,6 @@ public final class CheckpointFile {
       return Arrays.equals(
           checksums, 0, count, extent.blockChecksums(), blockIndex, blockIndex + count);
     }
-
-    @Override
-    public void release(long offset) {}
 
     @Override
     public void close() throws IOException {

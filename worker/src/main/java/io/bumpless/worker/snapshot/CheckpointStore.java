@@ -1,5 +1,7 @@
 package io.bumpless.worker.snapshot;
 
+import static java.util.Objects.requireNonNull;
+
 import io.bumpless.protocol.SavedStateId;
 import io.bumpless.protocol.TransferMessage;
 import io.bumpless.protocol.WorkerReport;
@@ -11,7 +13,10 @@ import io.bumpless.worker.scheduling.Pacer;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -19,13 +24,17 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The catalog of the snapshots on this worker's disk. A file is deleted with its last snapshot. */
+/**
+ * The catalog of the snapshots on this worker's disk. A file is deleted with its last snapshot, and
+ * with the last delta that builds on it.
+ */
 public final class CheckpointStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointStore.class);
 
@@ -35,19 +44,16 @@ public final class CheckpointStore {
   /** The name of an empty file is this prefix and the {@link #getGeneration generation}. */
   private static final String GENERATION_PREFIX = "generation-";
 
-  private record Stored(
-      String fileName, CheckpointFile.Extent extent, int digest, boolean isRejected) {
-    String getTombstoneName() {
-      return TOMBSTONE_PREFIX + fileName + "-" + extent.streamId() + "-" + extent.tick();
-    }
-  }
+  /** What a delta names as its parent. */
+  private record Identity(int streamId, long tick, int digest) {}
 
   private final Environment environment;
   private final CheckpointArchive archive;
-  private final Int2ObjectHashMap<NavigableMap<Long, Stored>> snapshotsByStream =
+  private final Int2ObjectHashMap<NavigableMap<Long, SnapshotNode>> snapshotsByStream =
       new Int2ObjectHashMap<>();
   private final Map<String, Integer> snapshotCountsByFile = new HashMap<>();
   private final NavigableSet<String> tombstoneNames = new TreeSet<>();
+  private final Set<SnapshotNode> compactedNodes = new LinkedHashSet<>();
   private final DigestIndex digests = new DigestIndex();
 
   private long generation;
@@ -100,49 +106,64 @@ public final class CheckpointStore {
       generation = Math.max(generation, Long.parseLong(name.substring(GENERATION_PREFIX.length())));
     }
     tombstoneNames.addAll(storage.list(TOMBSTONE_PREFIX));
+    List<DiskImage.Layer> layers = new ArrayList<>();
     for (String name : storage.list(CheckpointFile.NAME_PREFIX)) {
       CheckpointFile.Index index = CheckpointFile.readIndex(storage, name);
       if (index == null) {
         LOGGER.warn("Deleting {}: its index is corrupt", name);
         deleteFile(name);
       } else {
-        addFile(index);
+        layers.addAll(registerFile(index));
       }
     }
+    addLoadedLayers(layers);
   }
 
-  /** Starts to read back every snapshot. */
-  public void verifySnapshots(Pacer pacer) {
+  /**
+   * Starts to read back everything that the snapshots consist of. Large images wait while {@code
+   * isDiskBusy}.
+   */
+  public void verifySnapshots(Pacer pacer, BooleanSupplier isDiskBusy) {
     List<CheckpointFile.Image> images =
         snapshotsByStream.values().stream()
             .flatMap(snapshots -> snapshots.values().stream())
-            .map(this::createImage)
+            .flatMap(node -> node.listLayers().stream())
+            .distinct()
+            .map(layer -> new CheckpointFile.Image(environment.storage(), layer))
             .toList();
-    new DiskVerifier(this, pacer, images, () -> isVerified = true).verifyFrom(0);
+    new DiskVerifier(
+            this, environment.scheduler(), pacer, isDiskBusy, images, () -> isVerified = true)
+        .verifyFrom(0);
   }
 
   public boolean isVerified() {
     return isVerified;
   }
 
-  /** Revokes a snapshot that failed a read, unless it was deleted or replaced meanwhile. */
+  /** Revokes the snapshots that still need the file in which a read of {@code image} failed. */
   public void revokeUnreadable(SnapshotImage image) {
-    Stored stored = getSnapshots(image.getStreamId()).get(image.getTick());
-    if (stored != null
-        && image instanceof CheckpointFile.Image read
-        && read.getFileName().equals(stored.fileName())) {
-      LOGGER.warn(
-          "Deleting an unreadable snapshot: streamId={} tick={}",
-          image.getStreamId(),
-          image.getTick());
-      revokeRange(image.getStreamId(), image.getTick(), image.getTick() + 1);
+    if (!(image instanceof DiskImage read)) {
+      return;
+    }
+    for (SnapshotNode node : List.copyOf(getSnapshots(image.getStreamId()).values())) {
+      SnapshotNode corrupt = node.findInChain(each -> each.layer.equals(read.getLastReadLayer()));
+      if (corrupt != null) {
+        corrupt.isCorrupt = true;
+        LOGGER.warn(
+            "Deleting an unreadable snapshot: streamId={} tick={}",
+            node.getStreamId(),
+            node.getTick());
+        revokeRange(node.getStreamId(), node.getTick(), node.getTick() + 1);
+      }
     }
   }
 
   /** Returns true if that snapshot is stored, and moves to the archive once a cut has passed it. */
   public boolean willArchive(int streamId, long tick) {
-    Stored stored = getSnapshots(streamId).get(tick);
-    return stored != null && isArchivable(stored);
+    SnapshotNode node = getSnapshots(streamId).get(tick);
+    return (node != null && isArchivable(node))
+        || compactedNodes.stream()
+            .anyMatch(each -> each.getStreamId() == streamId && each.getTick() == tick);
   }
 
   /** Returns the ticks of a component's snapshots. */
@@ -152,14 +173,14 @@ public final class CheckpointStore {
 
   /** Deletes a component's snapshots from {@code firstTick} to just before {@code endTick}. */
   public void deleteRange(int streamId, long firstTick, long endTick) {
-    NavigableMap<Long, Stored> snapshots = getSnapshots(streamId);
+    NavigableMap<Long, SnapshotNode> snapshots = getSnapshots(streamId);
     for (var entry = snapshots.ceilingEntry(firstTick);
         entry != null && entry.getKey() < endTick;
         entry = snapshots.ceilingEntry(firstTick)) {
       snapshots.remove(entry.getKey());
       offerIfArchived(entry.getValue());
       digests.removeDigest(streamId, entry.getKey());
-      releaseFile(entry.getValue().fileName());
+      releaseSnapshot(entry.getValue());
     }
   }
 
@@ -175,13 +196,12 @@ public final class CheckpointStore {
    * have been on one disk only.
    */
   public boolean rejectIfDifferent(int streamId, long tick, int digest) {
-    Stored stored = getSnapshots(streamId).get(tick);
-    if (stored == null || stored.isRejected() == (stored.digest() != digest)) {
+    SnapshotNode node = getSnapshots(streamId).get(tick);
+    if (node == null || node.isRejected == (node.digest != digest)) {
       return false;
     }
-    boolean isRejected = !stored.isRejected();
-    getSnapshots(streamId)
-        .put(tick, new Stored(stored.fileName(), stored.extent(), stored.digest(), isRejected));
+    boolean isRejected = !node.isRejected;
+    node.isRejected = isRejected;
     if (isRejected && SavedStateId.isReserved(streamId)) {
       revokeRange(streamId, tick, tick + 1);
     } else if (isRejected) {
@@ -207,19 +227,19 @@ public final class CheckpointStore {
   }
 
   /** Returns the selected snapshot, not yet opened, or null. */
-  public CheckpointFile.@Nullable Image findImage(TransferMessage.Selector selector) {
-    Map.Entry<Long, Stored> entry =
-        getSnapshots(selector.streamId()).floorEntry(selector.maxTick());
-    if (entry == null
-        || entry.getKey() < selector.minTick()
-        || !selector.acceptsDigest(entry.getValue().digest())) {
-      return null;
-    }
-    return createImage(entry.getValue());
+  public @Nullable DiskImage findImage(TransferMessage.Selector selector) {
+    SnapshotNode node = findSnapshot(selector);
+    return node == null ? null : DiskImage.create(environment.storage(), node.listLayers());
   }
 
-  private CheckpointFile.Image createImage(Stored stored) {
-    return new CheckpointFile.Image(environment.storage(), stored.fileName(), stored.extent());
+  @Nullable SnapshotNode findSnapshot(TransferMessage.Selector selector) {
+    Map.Entry<Long, SnapshotNode> entry =
+        getSnapshots(selector.streamId()).floorEntry(selector.maxTick());
+    return entry == null
+            || entry.getKey() < selector.minTick()
+            || !selector.acceptsDigest(entry.getValue().digest)
+        ? null
+        : entry.getValue();
   }
 
   boolean contains(SavedStateId id) {
@@ -250,51 +270,165 @@ public final class CheckpointStore {
     addFile(index, _ -> true);
   }
 
-  /** Adds the snapshots that {@code isValid} accepts by their position, and revokes the others. */
+  /** Adds the whole images that {@code isValid} accepts by position, and revokes the others. */
   void addFile(CheckpointFile.Index index, IntPredicate isValid) {
-    runOnDiskLane(() -> archive.addLiveFile(index));
-    snapshotCountsByFile.put(index.name(), index.extents().size());
-    for (int position = 0; position < index.extents().size(); position++) {
-      CheckpointFile.Extent extent = index.extents().get(position);
-      Stored stored = new Stored(index.name(), extent, extent.computeDigest(), false);
-      if (!isValid.test(position)) {
-        writeTombstone(stored);
-      }
-      if (!tombstoneNames.isEmpty() && tombstoneNames.contains(stored.getTombstoneName())) {
-        releaseFile(index.name());
-        continue;
-      }
-      Stored replaced =
-          snapshotsByStream
-              .computeIfAbsent(extent.streamId(), _ -> new TreeMap<>())
-              .put(extent.tick(), stored);
-      digests.putDigest(extent.streamId(), extent.tick(), stored.digest());
-      if (replaced != null) {
-        writeTombstone(replaced);
-        releaseFile(replaced.fileName());
-      }
-      // Rejecting it again after a restart would revoke this newer snapshot.
-      Map.Entry<Long, Stored> older = getSnapshots(extent.streamId()).lowerEntry(extent.tick());
-      if (older != null && older.getValue().isRejected()) {
-        revokeRange(extent.streamId(), older.getKey(), older.getKey() + 1);
-      }
+    List<DiskImage.Layer> layers = registerFile(index);
+    for (int position = 0; position < layers.size(); position++) {
+      addNode(createNode(layers.get(position), null), isValid.test(position));
     }
   }
 
-  private NavigableMap<Long, Stored> getSnapshots(int streamId) {
+  /**
+   * Adds the only snapshot of a file, which is a delta if it has a {@code parent}. Returns null if
+   * it is revoked instead.
+   */
+  @Nullable SnapshotNode addSnapshot(
+      CheckpointFile.Index index, @Nullable SnapshotNode parent, boolean isValid) {
+    SnapshotNode node = createNode(registerFile(index).getFirst(), parent);
+    addNode(node, isValid);
+    return isValid ? node : null;
+  }
+
+  /** Keeps the files of {@code node}, also after it has left the catalog. */
+  void retainSnapshot(SnapshotNode node) {
+    node.referenceCount++;
+  }
+
+  void releaseSnapshot(SnapshotNode released) {
+    for (SnapshotNode node = released;
+        node != null && --node.referenceCount == 0;
+        node = node.parent) {
+      releaseFile(node.layer.fileName());
+    }
+  }
+
+  boolean isRevoked(SnapshotNode node) {
+    return isRevoked(node.layer);
+  }
+
+  void startCompaction(SnapshotNode node) {
+    retainSnapshot(node);
+    compactedNodes.add(node);
+  }
+
+  /**
+   * Makes the whole image in {@code index} the content of the delta {@code node}. Returns false,
+   * and deletes that file, if its digest differs or the snapshot has been revoked.
+   */
+  boolean finishCompaction(SnapshotNode node, CheckpointFile.@Nullable Index index) {
+    compactedNodes.remove(node);
+    boolean isReplaced = false;
+    if (index != null
+        && (isRevoked(node) || index.extents().getFirst().computeDigest() != node.digest)) {
+      deleteFile(index.name());
+    } else if (index != null) {
+      releaseFile(node.layer.fileName());
+      releaseSnapshot(requireNonNull(node.parent));
+      node.layer = registerFile(index).getFirst();
+      node.parent = null;
+      node.isCorrupt = false;
+      isReplaced = true;
+      if (!getSnapshots(node.getStreamId()).containsValue(node)) {
+        offerIfArchived(node);
+      }
+    }
+    releaseSnapshot(node);
+    return isReplaced;
+  }
+
+  /**
+   * The ancestors of a delta return to the catalog, until the next cut deletes them again. Of
+   * snapshots with equal content, it keeps the one that needs the fewest files.
+   */
+  private void addLoadedLayers(List<DiskImage.Layer> layers) {
+    layers.sort(
+        Comparator.<DiskImage.Layer>comparingLong(layer -> layer.extent().tick())
+            .thenComparing(this::isRevoked)
+            .thenComparing(layer -> layer.extent().delta() != null));
+    Map<Identity, SnapshotNode> nodes = new LinkedHashMap<>();
+    for (DiskImage.Layer layer : layers) {
+      CheckpointFile.Extent extent = layer.extent();
+      Identity identity = new Identity(extent.streamId(), extent.tick(), extent.computeDigest());
+      Delta delta = extent.delta();
+      SnapshotNode parent =
+          delta == null
+              ? null
+              : nodes.get(
+                  new Identity(extent.streamId(), delta.parentTick(), delta.parentDigest()));
+      if (nodes.containsKey(identity) || (delta != null && parent == null)) {
+        releaseFile(layer.fileName());
+      } else {
+        SnapshotNode node = createNode(layer, parent);
+        nodes.put(identity, node);
+        if (!isRevoked(layer)) {
+          retainSnapshot(node);
+          addNode(node, true);
+        }
+      }
+    }
+    nodes.values().forEach(this::releaseSnapshot);
+  }
+
+  /** Counts a reference to the file for each of the returned layers. */
+  private List<DiskImage.Layer> registerFile(CheckpointFile.Index index) {
+    runOnDiskLane(() -> archive.addLiveFile(index));
+    snapshotCountsByFile.put(index.name(), index.extents().size());
+    return index.extents().stream()
+        .map(extent -> new DiskImage.Layer(index.name(), extent))
+        .toList();
+  }
+
+  /** The caller gets one reference. */
+  private SnapshotNode createNode(DiskImage.Layer layer, @Nullable SnapshotNode parent) {
+    if (parent != null) {
+      retainSnapshot(parent);
+    }
+    SnapshotNode node = new SnapshotNode(layer, parent);
+    retainSnapshot(node);
+    return node;
+  }
+
+  /** Takes over one reference to {@code node}. */
+  private void addNode(SnapshotNode node, boolean isValid) {
+    if (!isValid) {
+      writeTombstone(node);
+      releaseSnapshot(node);
+      return;
+    }
+    int streamId = node.getStreamId();
+    SnapshotNode replaced =
+        snapshotsByStream.computeIfAbsent(streamId, _ -> new TreeMap<>()).put(node.getTick(), node);
+    digests.putDigest(streamId, node.getTick(), node.digest);
+    if (replaced != null) {
+      writeTombstone(replaced);
+      releaseSnapshot(replaced);
+    }
+    // Rejecting it again after a restart would revoke this newer snapshot.
+    Map.Entry<Long, SnapshotNode> older = getSnapshots(streamId).lowerEntry(node.getTick());
+    if (older != null && older.getValue().isRejected) {
+      revokeRange(streamId, older.getKey(), older.getKey() + 1);
+    }
+  }
+
+  private NavigableMap<Long, SnapshotNode> getSnapshots(int streamId) {
     return snapshotsByStream.getOrDefault(streamId, Collections.emptyNavigableMap());
   }
 
-  private boolean isArchivable(Stored stored) {
-    return archive.isArchived(stored.extent())
-        && !SavedStateId.isReserved(stored.extent().streamId())
-        && !stored.isRejected()
-        && !tombstoneNames.contains(stored.getTombstoneName());
+  private boolean isArchivable(SnapshotNode node) {
+    return archive.isArchived(node.layer.extent())
+        && !SavedStateId.isReserved(node.getStreamId())
+        && !node.isRejected
+        && !isRevoked(node);
   }
 
-  private void offerIfArchived(Stored stored) {
-    if (isArchivable(stored)) {
-      runOnDiskLane(() -> archive.releaseImage(stored.fileName(), stored.extent()));
+  private boolean isRevoked(DiskImage.Layer layer) {
+    return !tombstoneNames.isEmpty() && tombstoneNames.contains(getTombstoneName(layer));
+  }
+
+  private void offerIfArchived(SnapshotNode node) {
+    if (isArchivable(node)) {
+      DiskImage.Layer layer = node.layer;
+      runOnDiskLane(() -> archive.releaseImage(layer.fileName(), layer.extent()));
       onArchived.run();
     }
   }
@@ -311,8 +445,13 @@ public final class CheckpointStore {
     }
   }
 
-  private void writeTombstone(Stored stored) {
-    String name = stored.getTombstoneName();
+  private static String getTombstoneName(DiskImage.Layer layer) {
+    CheckpointFile.Extent extent = layer.extent();
+    return TOMBSTONE_PREFIX + layer.fileName() + "-" + extent.streamId() + "-" + extent.tick();
+  }
+
+  private void writeTombstone(SnapshotNode node) {
+    String name = getTombstoneName(node.layer);
     tombstoneNames.add(name);
     revocationCount++;
     createEmptyFile(name);

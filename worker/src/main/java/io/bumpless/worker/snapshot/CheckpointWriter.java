@@ -1,19 +1,30 @@
 package io.bumpless.worker.snapshot;
 
-import io.bumpless.protocol.WorkerAssignment;
+import static java.util.Objects.requireNonNull;
+
+import io.bumpless.engine.State;
+import io.bumpless.model.analysis.RecoveryModel;
+import io.bumpless.protocol.TransferMessage;
+import io.bumpless.protocol.WorkerAssignment.CheckpointSchedule;
+import io.bumpless.protocol.WorkerAssignment.ComponentPlan;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Scheduler;
 import io.bumpless.worker.scheduling.Pacer;
-import java.io.IOException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
-/** Writes snapshots of running replicas to disk. Small ones share a file, and so one fsync. */
+/**
+ * Writes snapshots of running replicas to disk. Small ones share a file, and so one fsync. Those of
+ * a large state form a {@link SnapshotChain}.
+ */
 public final class CheckpointWriter {
+  /** Learns of a state that differs from what its steps have written. */
+  public interface CorruptionListener {
+    void handleCorruptState(int streamId, long tick);
+  }
+
   /** Long enough for the replicas of one worker to reach the same tick. */
   private static final long COLLECTION_DELAY_NS = 70_000_000;
 
@@ -22,10 +33,9 @@ public final class CheckpointWriter {
 
   private static final long SHARED_FILE_BURST_NS = 10 * SHARED_FILE_INTERVAL_NS;
   private static final long MAX_SHARED_IMAGE_BYTES = 4 << 20;
-  private static final int SLICE_BYTES = 16 * SnapshotImage.BLOCK_BYTES;
 
-  /** Caps the rate at 64 MiB/s, because a gateway's fsyncs may share the disk. */
-  private static final long SLICE_INTERVAL_NS = 16_000_000;
+  /** For all snapshots of a worker that a cut or a change waits for. */
+  private static final long FOREGROUND_BYTES_PER_SECOND = 256 << 20;
 
   /** Per component, because each unwritten image retains the data that later steps overwrite. */
   private static final int MAX_PENDING_IMAGES = 4;
@@ -37,32 +47,107 @@ public final class CheckpointWriter {
 
   private final Environment environment;
   private final CheckpointStore store;
-  private final Pacer pacer;
-  private final Map<Integer, List<SnapshotImage>> pendingImagesByStream = new HashMap<>();
+  private final IncrementalPolicy policy;
+  private final PendingImages pending = new PendingImages();
+  private final FileJob.Starter foreground;
+  private final FileJob.Starter unthrottled;
+  private final SnapshotChain.Context chainContext;
+  private final Map<Integer, SnapshotChain> chainsByStream = new TreeMap<>();
   private final List<SnapshotImage> collected = new ArrayList<>();
 
   /** The time at which a token bucket allows the newest shared file. */
   private long sharedFileNs = Long.MIN_VALUE;
 
-  /** Confined to the disk lane. */
-  private byte[] slice = new byte[0];
-
-  public CheckpointWriter(Environment environment, CheckpointStore store, Pacer pacer) {
+  public CheckpointWriter(
+      Environment environment, CheckpointStore store, Pacer pacer, IncrementalPolicy policy) {
     this.environment = environment;
     this.store = store;
-    this.pacer = pacer;
+    this.policy = policy;
+    foreground =
+        new FileJob.Starter(
+            environment, pacer, new WriteThrottle(environment, FOREGROUND_BYTES_PER_SECOND));
+    unthrottled =
+        new FileJob.Starter(environment, pacer, new WriteThrottle(environment, Long.MAX_VALUE));
+    chainContext =
+        new SnapshotChain.Context(
+            environment,
+            store,
+            pending,
+            new Compactor(environment, store, pacer, policy.maxDeltaCount()));
+  }
+
+  public void setCorruptionListener(CorruptionListener listener) {
+    chainContext.compactor().setCorruptionListener(listener);
+  }
+
+  /** Returns true if the scheduled snapshots of {@code state} are deltas. */
+  public boolean isIncremental(ComponentPlan plan, State state) {
+    // The archive of a single replica copies whole images, and no peer confirms a derived digest.
+    return state.getSizeBytes() >= policy.minStateBytes()
+        && plan.hosts().size() > 1
+        && plan.archiveSource() == null;
   }
 
   /**
-   * Returns false if a snapshot that is due exists already, or would let files or unwritten images
-   * accumulate.
+   * Writes {@code state}, which is that after a tick of {@code schedule}, unless that snapshot
+   * exists already, or would let writes, files or unwritten images accumulate.
    */
-  public boolean isSnapshotNeeded(
-      int streamId, long tick, WorkerAssignment.CheckpointSchedule schedule) {
-    return !hasSnapshot(streamId, tick)
-        && Long.numberOfTrailingZeros(tick / schedule.intervalTicks())
-            >= store.getTicks(streamId).size() - MAX_REGULAR_SNAPSHOTS
-        && getPendingImages(streamId).size() < MAX_PENDING_IMAGES;
+  public void writeScheduled(
+      ComponentPlan plan, long tick, State state, CheckpointSchedule schedule) {
+    int streamId = plan.streamId();
+    boolean isIncremental = isIncremental(plan, state);
+    // Replicas that skip different counts of ticks still share those of the longer interval.
+    long intervalCount = Long.lowestOneBit(tick / schedule.intervalTicks());
+    if (hasSnapshot(streamId, tick)
+        || pending.countImages(streamId) >= MAX_PENDING_IMAGES
+        || Long.numberOfTrailingZeros(intervalCount)
+            < store.getTicks(streamId).size() - MAX_REGULAR_SNAPSHOTS
+        || intervalCount
+            < RecoveryModel.countIntervals(
+                isIncremental ? estimateDeltaBytes(streamId, state) : state.getSizeBytes(),
+                schedule.intervalUs())) {
+      return;
+    }
+    if (isIncremental) {
+      CheckpointArchive archive = store.getArchive();
+      boolean isArchived =
+          archive.isArchivedTick(tick) && !archive.isArchivedTick(tick - schedule.intervalTicks());
+      getOrStartChain(streamId, state).addSnapshot(tick, isArchived, foreground);
+    } else {
+      endChain(streamId);
+      write(new LiveImage(streamId, tick, state.openSnapshot()));
+    }
+  }
+
+  /** Lets the next snapshot of {@code state} build on the stored one that it was loaded from. */
+  public void continueFromStored(ComponentPlan plan, TransferMessage.Selector image, State state) {
+    if (isIncremental(plan, state)
+        && image.streamId() == plan.streamId()
+        && image.digest() != null) {
+      SnapshotNode node = store.findSnapshot(image);
+      if (node != null) {
+        getOrStartChain(plan.streamId(), state).adoptSnapshot(node);
+      }
+    }
+  }
+
+  /**
+   * Stores a large state that was copied after {@code tick}, as fast as a copy of the cut would be,
+   * so that this disk holds the following cuts.
+   */
+  public void continueFromCopy(ComponentPlan plan, long tick, State state) {
+    if (isIncremental(plan, state) && !hasSnapshot(plan.streamId(), tick)) {
+      getOrStartChain(plan.streamId(), state).addSnapshot(tick, false, unthrottled);
+    }
+  }
+
+  /** Lets the store delete the snapshots that were kept as the parents of discarded states. */
+  public void endUnusedChains() {
+    for (int streamId : List.copyOf(chainsByStream.keySet())) {
+      if (requireNonNull(chainsByStream.get(streamId)).getState().isClosed()) {
+        endChain(streamId);
+      }
+    }
   }
 
   /** Returns true if the snapshot is stored or being written. */
@@ -70,16 +155,21 @@ public final class CheckpointWriter {
     return store.getTicks(streamId).contains(tick) || isPending(streamId, tick);
   }
 
-  /** Keeps the component's unfinished snapshots out of the store. */
-  public void discardPendingImages(int streamId) {
-    pendingImagesByStream.remove(streamId);
+  public boolean isPending(int streamId, long tick) {
+    return pending.containsTick(streamId, tick);
   }
 
-  /** Writes {@code image}, closes it, and adds it to the store. */
+  /** Keeps the component's unfinished snapshots out of the store. */
+  public void discardPendingImages(int streamId) {
+    pending.discardImages(streamId);
+    endChain(streamId);
+  }
+
+  /** Writes all of {@code image}, closes it, and adds it to the store. */
   public void write(SnapshotImage image) {
-    pendingImagesByStream.computeIfAbsent(image.getStreamId(), _ -> new ArrayList<>(1)).add(image);
+    pending.addImage(image);
     if (image.getSizeBytes() > MAX_SHARED_IMAGE_BYTES) {
-      new FileJob(List.of(image)).submitSlice();
+      writeFile(List.of(image));
       return;
     }
     if (collected.isEmpty()) {
@@ -91,11 +181,36 @@ public final class CheckpointWriter {
     collected.add(image);
   }
 
+  /** A new chain starts at once, whatever that costs. One whose log has overflowed must wait. */
+  private long estimateDeltaBytes(int streamId, State state) {
+    SnapshotChain chain = chainsByStream.get(streamId);
+    return chain == null || !chain.getState().equals(state)
+        ? 0
+        : state.getWriteLogBytes().orElse(state.getSizeBytes());
+  }
+
+  private SnapshotChain getOrStartChain(int streamId, State state) {
+    SnapshotChain chain = chainsByStream.get(streamId);
+    if (chain == null || !chain.getState().equals(state)) {
+      endChain(streamId);
+      chain = new SnapshotChain(chainContext, streamId, state);
+      chainsByStream.put(streamId, chain);
+    }
+    return chain;
+  }
+
+  private void endChain(int streamId) {
+    SnapshotChain chain = chainsByStream.isEmpty() ? null : chainsByStream.remove(streamId);
+    if (chain != null) {
+      chain.end();
+    }
+  }
+
   private void writeCollected() {
     // A discarded image must not share a file, and so a tombstone, with its recomputed successor.
     List<SnapshotImage> images = new ArrayList<>();
     for (SnapshotImage image : collected) {
-      if (getPendingImages(image.getStreamId()).contains(image)) {
+      if (pending.containsImage(image)) {
         images.add(image);
       } else {
         environment.scheduler().execute(Scheduler.Lane.DISK, image::close, () -> {});
@@ -103,96 +218,18 @@ public final class CheckpointWriter {
     }
     collected.clear();
     if (!images.isEmpty()) {
-      new FileJob(images).submitSlice();
+      writeFile(images);
     }
   }
 
-  private List<SnapshotImage> getPendingImages(int streamId) {
-    return pendingImagesByStream.getOrDefault(streamId, List.of());
-  }
-
-  public boolean isPending(int streamId, long tick) {
-    for (SnapshotImage image : getPendingImages(streamId)) {
-      if (image.getTick() == tick) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  /** Returns false if {@code image} was discarded. */
-  private boolean removePendingImage(SnapshotImage image) {
-    List<SnapshotImage> pendingImages = pendingImagesByStream.get(image.getStreamId());
-    if (pendingImages == null || !pendingImages.remove(image)) {
-      return false;
-    }
-    if (pendingImages.isEmpty()) {
-      pendingImagesByStream.remove(image.getStreamId());
-    }
-    return true;
-  }
-
-  /** Writes one file in slices, so that jobs and snapshot reads take turns on the lane. */
-  private final class FileJob {
-    private final CheckpointFile.Writer file = new CheckpointFile.Writer(environment);
-    private final Deque<SnapshotImage> images;
-    private final List<SnapshotImage> allImages;
-    private long offset;
-
-    FileJob(List<SnapshotImage> allImages) {
-      this.allImages = allImages;
-      images = new ArrayDeque<>(allImages);
-    }
-
-    void submitSlice() {
-      pacer.submit(
-          Scheduler.Lane.DISK,
-          this::writeSlice,
-          isFinished -> {
-            if (isFinished) {
-              environment.scheduler().submit(Scheduler.Lane.DISK, file::finish, this::addToStore);
-            } else if (allImages.stream()
-                .noneMatch(image -> getPendingImages(image.getStreamId()).contains(image))) {
-              environment.scheduler().execute(Scheduler.Lane.DISK, this::discardFile, () -> {});
-            } else {
-              environment.scheduler().schedule(SLICE_INTERVAL_NS, this::submitSlice);
-            }
-          });
-    }
-
-    /** An open image retains the memory of a state that its replica has discarded. */
-    private void discardFile() throws IOException {
-      for (SnapshotImage image : images) {
-        image.close();
-      }
-      file.discard();
-    }
-
-    private void addToStore(CheckpointFile.Index index) {
-      store.addFile(index, position -> removePendingImage(allImages.get(position)));
-    }
-
-    private boolean writeSlice() throws IOException {
-      for (int writtenBytes = 0; writtenBytes < SLICE_BYTES && !images.isEmpty(); ) {
-        SnapshotImage image = images.getFirst();
-        if (offset == 0) {
-          file.startImage(image.getStreamId(), image.getTick(), image.getSizeBytes());
-        }
-        int length = (int) Math.min(SLICE_BYTES, image.getSizeBytes() - offset);
-        if (slice.length < length) {
-          slice = new byte[length];
-        }
-        image.read(offset, slice, 0, length);
-        file.writeBlocks(slice, 0, length);
-        writtenBytes += length;
-        offset += length;
-        image.release(offset);
-        if (offset == image.getSizeBytes()) {
-          images.removeFirst().close();
-          offset = 0;
-        }
-      }
-      return images.isEmpty();
-    }
+  private void writeFile(List<SnapshotImage> images) {
+    foreground.startJob(
+        new WholeContent(images),
+        () -> images.stream().anyMatch(pending::containsImage),
+        index -> {
+          if (index != null) {
+            store.addFile(index, position -> pending.removeImage(images.get(position)));
+          }
+        });
   }
 }

@@ -7,12 +7,18 @@ package io.bumpless.worker.snapshot;
 public final class ImageDigest {
   private int value = 1;
 
+  static int computeValue(int[] blockChecksums) {
+    ImageDigest digest = new ImageDigest();
+    digest.addBlockChecksums(blockChecksums);
+    return digest.value;
+  }
+
   /** Adds whole blocks, or the rest, of the image. */
   public void addBlocks(byte[] bytes, int offset, int length) {
     addBlockChecksums(Checksums.computeBlockChecksums(bytes, offset, length));
   }
 
-  void addBlockChecksums(int[] checksums) {
+  private void addBlockChecksums(int[] checksums) {
     for (int checksum : checksums) {
       value = Integer.rotateLeft(value * 0x9E3779B1, 15) ^ checksum;
     }

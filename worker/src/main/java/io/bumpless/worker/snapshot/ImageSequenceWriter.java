@@ -39,7 +39,7 @@ final class ImageSequenceWriter {
   private void writeBlock() throws IOException {
     if (imageOffset == 0) {
       SavedStateId id = firstId.selectPart(imageIndex);
-      file.startImage(id.streamId(), id.tick(), imageSizes[imageIndex]);
+      file.startImage(id.streamId(), id.tick());
     }
     file.writeBlocks(block, 0, bufferedBytes);
     imageOffset += bufferedBytes;

@@ -16,6 +16,10 @@ public final class LiveImage implements SnapshotImage {
     this.snapshot = snapshot;
   }
 
+  Snapshot getSnapshot() {
+    return snapshot;
+  }
+
   @Override
   public int getStreamId() {
     return streamId;

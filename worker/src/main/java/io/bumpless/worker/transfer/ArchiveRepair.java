@@ -10,6 +10,7 @@ import io.bumpless.runtime.StorageFile;
 import io.bumpless.runtime.Transport;
 import io.bumpless.worker.snapshot.CheckpointArchive;
 import io.bumpless.worker.snapshot.CheckpointStore;
+import io.bumpless.worker.snapshot.WriteThrottle;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -85,7 +86,7 @@ public final class ArchiveRepair {
     this.store = store;
     archive = store.getArchive();
     this.client = client;
-    throttle = new WriteThrottle(environment);
+    throttle = new WriteThrottle(environment, WriteThrottle.BACKGROUND_BYTES_PER_SECOND);
   }
 
   /**

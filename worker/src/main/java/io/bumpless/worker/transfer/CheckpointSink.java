@@ -23,7 +23,7 @@ abstract class CheckpointSink implements ImageSink {
 
   @Override
   public void startImage(TransferMessage.Image image) {
-    file.startImage(image.streamId(), image.tick(), image.sizeBytes());
+    file.startImage(image.streamId(), image.tick());
   }
 
   @Override

@@ -11,6 +11,7 @@ import io.bumpless.runtime.Scheduler;
 import io.bumpless.worker.snapshot.CheckpointFile;
 import io.bumpless.worker.snapshot.CheckpointStore;
 import io.bumpless.worker.snapshot.ExportSource;
+import io.bumpless.worker.snapshot.WriteThrottle;
 import java.io.IOException;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -60,7 +61,8 @@ public final class ExportCopier implements ExportSource {
     private final SavedStateId id;
     private final Listener listener;
     private final CheckpointFile.Writer file = new CheckpointFile.Writer(environment);
-    private final WriteThrottle throttle = new WriteThrottle(environment);
+    private final WriteThrottle throttle =
+        new WriteThrottle(environment, WriteThrottle.BACKGROUND_BYTES_PER_SECOND);
     private final CRC32C checksum = new CRC32C();
     private @Nullable Download download;
     private long previousNextTick;
@@ -104,7 +106,7 @@ public final class ExportCopier implements ExportSource {
 
     @Override
     public void startImage(TransferMessage.Image image) {
-      file.startImage(id.streamId(), id.tick(), image.sizeBytes());
+      file.startImage(id.streamId(), id.tick());
     }
 
     @Override

@@ -5,8 +5,8 @@ import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Scheduler;
 import io.bumpless.runtime.Transport;
 import io.bumpless.worker.scheduling.Pacer;
-import io.bumpless.worker.snapshot.CheckpointFile;
 import io.bumpless.worker.snapshot.CheckpointStore;
+import io.bumpless.worker.snapshot.DiskImage;
 import io.bumpless.worker.snapshot.SnapshotImage;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -66,6 +66,11 @@ public final class ImageServer {
           TransferMessage.GetPosition _ ->
           reader.upload.sendStatus(reader);
     }
+  }
+
+  /** Returns true during a transfer, also one that loads this worker's own snapshots. */
+  public boolean hasReaders() {
+    return !readers.isEmpty();
   }
 
   public void checkTimeouts(long nowNs) {
@@ -128,7 +133,7 @@ public final class ImageServer {
   }
 
   private void openStored(String sender, TransferMessage.OpenStored request) {
-    List<CheckpointFile.Image> images =
+    List<DiskImage> images =
         request.selectors().stream()
             .flatMap(selector -> Stream.ofNullable(store.findImage(selector)))
             .toList();
@@ -153,18 +158,14 @@ public final class ImageServer {
         .execute(Scheduler.Lane.DISK, () -> store.getArchive().excludeUnreadable(image), () -> {});
   }
 
-  private void openFiles(
-      String sender, TransferMessage.Request request, List<CheckpointFile.Image> images) {
+  private void openFiles(String sender, TransferMessage.Request request, List<DiskImage> images) {
     if (images.isEmpty()) {
       sendReply(sender, new TransferMessage.Refused(request.transferId()));
       return;
     }
     Upload upload =
         new Upload(
-            environment,
-            pacer,
-            images.size(),
-            images.stream().map(CheckpointFile.Image::getDigest).toList());
+            environment, pacer, images.size(), images.stream().map(DiskImage::getDigest).toList());
     addReader(upload, sender, request);
     for (int index = 0; index < images.size(); index++) {
       upload.setImage(index, images.get(index));

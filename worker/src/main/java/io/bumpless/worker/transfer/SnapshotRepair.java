@@ -1,5 +1,6 @@
 package io.bumpless.worker.transfer;
 
+import io.bumpless.protocol.SavedStateId;
 import io.bumpless.protocol.TransferMessage;
 import io.bumpless.protocol.WorkerAssignment;
 import io.bumpless.runtime.Environment;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * Copies the snapshots that this worker must hold, and lacks, from the other holders to its disk.
@@ -41,6 +43,12 @@ public final class SnapshotRepair {
   public void copySnapshots(List<List<WorkerAssignment.StoredImage>> groups) {
     Map<TransferMessage.Selector, Integer> previousCounts = attemptCounts;
     attemptCounts = new HashMap<>();
+    // Cuts can follow each other faster than a large state is copied.
+    Set<Integer> busyStreamIds =
+        runningCopies.stream()
+            .map(TransferMessage.Selector::streamId)
+            .filter(streamId -> !SavedStateId.isReserved(streamId))
+            .collect(Collectors.toSet());
     for (List<WorkerAssignment.StoredImage> group : groups) {
       Map<String, List<TransferMessage.Selector>> selectorsByHolder = new TreeMap<>();
       for (WorkerAssignment.StoredImage image : group) {
@@ -50,7 +58,9 @@ public final class SnapshotRepair {
                 .filter(holder -> !holder.equals(environment.nodeName()))
                 .toList();
         int attemptCount = previousCounts.getOrDefault(selector, 0);
-        if (!peers.isEmpty() && runningCopies.add(selector)) {
+        if (!peers.isEmpty()
+            && !busyStreamIds.contains(selector.streamId())
+            && runningCopies.add(selector)) {
           selectorsByHolder
               .computeIfAbsent(peers.get(attemptCount++ % peers.size()), _ -> new ArrayList<>())
               .add(selector);

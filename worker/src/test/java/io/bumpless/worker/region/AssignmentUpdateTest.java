@@ -107,7 +107,7 @@ class AssignmentUpdateTest {
     var region =
         new WorkerAssignment.RegionPlan(
             1,
-            new WorkerAssignment.CheckpointSchedule(100, 0),
+            new WorkerAssignment.CheckpointSchedule(100, 0, 5_000_000),
             0,
             streamIds.stream().map(this::createComponent).toList(),
             List.copyOf(fragments),

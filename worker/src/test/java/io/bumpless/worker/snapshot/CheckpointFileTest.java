@@ -21,7 +21,7 @@ class CheckpointFileTest {
     var writer =
         new CheckpointFile.Writer(
             new Environment("worker", null, null, null, storage, new Random(1)));
-    writer.startImage(1, 100, 0);
+    writer.startImage(1, 100);
     String name = writer.finish().name();
 
     try (StorageFile file = storage.open(name, Storage.AccessPattern.RANDOM)) {
@@ -42,7 +42,7 @@ class CheckpointFileTest {
     var writer =
         new CheckpointFile.Writer(
             new Environment("worker", null, null, null, storage, new Random(1)));
-    writer.startImage(1, 100, 1);
+    writer.startImage(1, 100);
     writer.writeBlocks(new byte[] {7}, 0, 1);
     CheckpointFile.Index index = writer.finish();
     List<String> calls = new ArrayList<>();
@@ -55,7 +55,9 @@ class CheckpointFileTest {
                   calls.add(method.getName());
                   return method.invoke(storage, arguments);
                 });
-    var image = new CheckpointFile.Image(recording, index.name(), index.extents().getFirst());
+    var image =
+        new CheckpointFile.Image(
+            recording, new DiskImage.Layer(index.name(), index.extents().getFirst()));
 
     assertThat(image.read(0, new byte[1], 0, 1)).isTrue();
     assertThat(image.read(0, new byte[1], 0, 1)).isTrue();

@@ -35,7 +35,7 @@ class CheckpointStoreTest {
     restartNode();
     CheckpointFile.Writer file = new CheckpointFile.Writer(roles.getLast().environment);
     for (int streamId : List.of(REVOKED_STREAM_ID, OTHER_STREAM_ID)) {
-      file.startImage(streamId, TICK, 1);
+      file.startImage(streamId, TICK);
       file.writeBlocks(new byte[] {(byte) streamId}, 0, 1);
     }
     getStore().addFile(file.finish());
@@ -69,7 +69,7 @@ class CheckpointStoreTest {
     var selector = new TransferMessage.Selector(OTHER_STREAM_ID, TICK, TICK, null);
     SnapshotImage replaced = requireNonNull(getStore().findImage(selector));
     CheckpointFile.Writer file = new CheckpointFile.Writer(roles.getLast().environment);
-    file.startImage(OTHER_STREAM_ID, TICK, 1);
+    file.startImage(OTHER_STREAM_ID, TICK);
     file.writeBlocks(new byte[1], 0, 1);
     getStore().addFile(file.finish());
 
@@ -86,7 +86,10 @@ class CheckpointStoreTest {
     Environment environment = roles.getLast().environment;
 
     node.execute(
-        () -> getStore().verifySnapshots(new Pacer(environment.clock(), environment.scheduler())));
+        () ->
+            getStore()
+                .verifySnapshots(
+                    new Pacer(environment.clock(), environment.scheduler()), () -> false));
     simulation.runFor(Duration.ofSeconds(1));
 
     assertThat(getStore().isVerified()).isTrue();
@@ -99,7 +102,10 @@ class CheckpointStoreTest {
     Environment environment = roles.getLast().environment;
     CheckpointWriter writer =
         new CheckpointWriter(
-            environment, getStore(), new Pacer(environment.clock(), environment.scheduler()));
+            environment,
+            getStore(),
+            new Pacer(environment.clock(), environment.scheduler()),
+            IncrementalPolicy.DEFAULT);
     LargeImage image = new LargeImage();
     List<String> fileNames = node.getStorage().list("");
     node.execute(() -> writer.write(image));
@@ -145,7 +151,7 @@ class CheckpointStoreTest {
 
     @Override
     public long getSizeBytes() {
-      return 8 << 20;
+      return 32 << 20;
     }
 
     @Override

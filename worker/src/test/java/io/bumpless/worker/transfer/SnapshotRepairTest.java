@@ -72,7 +72,7 @@ class SnapshotRepairTest {
   private void storeSnapshot(String worker, byte[] bytes) throws IOException {
     TransferNode node = fixture.getRole(worker);
     CheckpointFile.Writer file = new CheckpointFile.Writer(node.environment);
-    file.startImage(STREAM_ID, TICK, bytes.length);
+    file.startImage(STREAM_ID, TICK);
     file.writeBlocks(bytes, 0, bytes.length);
     node.store.addFile(file.finish());
   }
