@@ -34,6 +34,7 @@ public final class HostBundles {
       SuccessExitStatus=143
       LimitNOFILE=65536
       LimitRTPRIO=2
+      LimitNICE=-5
       NoNewPrivileges=yes
       PrivateTmp=yes
       ProtectHome=yes

@@ -78,10 +78,10 @@ record HostThreads(
 
   /** Does nothing after the first call, or unless real-time scheduling is turned on. */
   void startRealTimeScheduling(BooleanSupplier isWarm, Identity.Kind kind) {
-    if (!ThreadPriority.IS_REAL_TIME_ENABLED || isRealTimeStarted.getAndSet(true)) {
+    if (!ThreadPriority.IS_RAISING_ENABLED || isRealTimeStarted.getAndSet(true)) {
       return;
     }
-    if (!ThreadPriority.isRealTimePermitted()) {
+    if (ThreadPriority.IS_REAL_TIME_ENABLED && !ThreadPriority.isRealTimePermitted()) {
       LOGGER.warn(
           "Real-time scheduling is not permitted, so busy cores can delay cycles. Set `ulimit -r 2`");
       return;

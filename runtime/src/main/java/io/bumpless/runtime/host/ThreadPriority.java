@@ -26,14 +26,20 @@ public enum ThreadPriority {
    */
   public static final String REAL_TIME_PROPERTY = "bumpless.realTime";
 
-  /**
-   * On a single core, nice values suffice. A real-time thread there would starve the machine's
-   * network threads, and spin for a second whenever the JVM makes it wait for a preempted thread.
-   */
+  /** Whether {@link #URGENT} and {@link #CYCLE} differ from {@link #NORMAL}, if permitted. */
+  static final boolean IS_RAISING_ENABLED = Boolean.getBoolean(REAL_TIME_PROPERTY);
+
+  /** A real-time thread on a single core would starve the machine's network threads. */
   private static final boolean HAS_SEVERAL_CORES = Runtime.getRuntime().availableProcessors() > 1;
 
-  static final boolean IS_REAL_TIME_ENABLED =
-      HAS_SEVERAL_CORES && Boolean.getBoolean(REAL_TIME_PROPERTY);
+  static final boolean IS_REAL_TIME_ENABLED = HAS_SEVERAL_CORES && IS_RAISING_ENABLED;
+
+  /**
+   * What a single core has instead of the real-time priorities. A thread spins when it calls a
+   * method that a preempted compiler is replacing, for longer the lower this is: up to 0.4 s here,
+   * and 1.4 s at -10. See journal/one-core-workers.md.
+   */
+  private static final int SINGLE_CORE_NICENESS = -5;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ThreadPriority.class);
   private static final long FOREGROUND_SLICE_NS = 4_000_000;
@@ -41,6 +47,11 @@ public enum ThreadPriority {
 
   /** A waking thread preempts one with a longer time slice. */
   private static final long FALLBACK_BACKGROUND_SLICE_NS = 6_000_000;
+
+  /** No other core can run a loop while a background thread finishes its slice. */
+  private static final long SINGLE_CORE_FOREGROUND_SLICE_NS = 200_000;
+
+  private static final long SINGLE_CORE_BACKGROUND_SLICE_NS = 400_000;
 
   private static final boolean IS_REAL_TIME_PERMITTED =
       LinuxScheduler.isPriorityPermitted(URGENT.realTimePriority);
@@ -73,7 +84,7 @@ public enum ThreadPriority {
       String name = thread.getValue();
       if (name.contains("Compiler")) {
         (name.startsWith("C1") ? MEDIUM : LOWEST).applyTo(thread.getKey());
-      } else if (IS_REAL_TIME_ENABLED
+      } else if (IS_RAISING_ENABLED
           && (name.startsWith("VM Thread") || name.startsWith("GC Thread"))) {
         URGENT.applyTo(thread.getKey());
       }
@@ -110,12 +121,27 @@ public enum ThreadPriority {
       return LinuxScheduler.setRealTimePolicy(threadId, realTimePriority);
     }
     int processNiceness = LinuxScheduler.readProcessNiceness();
+    if (!HAS_SEVERAL_CORES) {
+      return setSingleCorePolicy(threadId, processNiceness);
+    }
     if (niceness == 0) {
       return LinuxScheduler.setNormalPolicy(threadId, processNiceness, FOREGROUND_SLICE_NS);
     }
-    return (HAS_SEVERAL_CORES && IS_REAL_TIME_PERMITTED)
+    return IS_REAL_TIME_PERMITTED
         ? LinuxScheduler.setNormalPolicy(threadId, processNiceness + niceness, BACKGROUND_SLICE_NS)
         : LinuxScheduler.setNormalPolicy(
             threadId, processNiceness + fallbackNiceness, FALLBACK_BACKGROUND_SLICE_NS);
+  }
+
+  private boolean setSingleCorePolicy(long threadId, int processNiceness) {
+    long sliceNs =
+        niceness == 0 ? SINGLE_CORE_FOREGROUND_SLICE_NS : SINGLE_CORE_BACKGROUND_SLICE_NS;
+    boolean isRaised =
+        realTimePriority > 0
+            && IS_RAISING_ENABLED
+            && LinuxScheduler.setNormalPolicy(
+                threadId, processNiceness + SINGLE_CORE_NICENESS, sliceNs);
+    return isRaised
+        || LinuxScheduler.setNormalPolicy(threadId, processNiceness + fallbackNiceness, sliceNs);
   }
 }
