@@ -73,6 +73,7 @@ time; the [manual](../README.md#documentation) describes today's.
 
 - [Tracing](tracing.md)
 - [Leaving slow workers and gateways](leaving-slow-workers.md)
+- [Leaving slow gateways](leaving-slow-gateways.md)
 - [One health function, and counters that do not fall](health.md)
 - [A status page that outlives the leader](status-page.md)
 - [Backup and restore](backup.md)

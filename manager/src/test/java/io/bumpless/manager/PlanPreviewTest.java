@@ -73,6 +73,17 @@ class PlanPreviewTest {
   }
 
   @Test
+  void largeClusterIsAdvisedTwiceAsManyGatewaysAsItsGroupsCanUse() {
+    ManagerFixture cluster = createFastCluster(100, 40, 20);
+
+    assertThat(planOffline(cluster).warnings())
+        .singleElement()
+        .asString()
+        .contains("with 3 gateways, groups find few faster ones", "use 12 gateways");
+    assertThat(planOffline(createFastCluster(99, 40, 20)).warnings()).isEmpty();
+  }
+
+  @Test
   void largeGroupLeavesLittleTimeForItsInputs() {
     ManagerFixture cluster = createFastCluster(500, 500);
 
@@ -96,7 +107,11 @@ class PlanPreviewTest {
   }
 
   private static ManagerFixture createFastCluster(int substationCount, int groupSize) {
-    ManagerFixture cluster = new ManagerFixture(3);
+    return createFastCluster(3, substationCount, groupSize);
+  }
+
+  private static ManagerFixture createFastCluster(int workerCount, int substationCount, int groupSize) {
+    ManagerFixture cluster = new ManagerFixture(workerCount);
     cluster.network.timing = new Timing(120, 25_000, 5_000);
     cluster.network.components.clear();
     cluster.network.addComponent("control", "sub-0");

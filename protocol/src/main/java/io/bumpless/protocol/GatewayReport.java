@@ -74,9 +74,10 @@ public sealed interface GatewayReport extends Message {
    * counts, so the highest of theirs is the group's.
    *
    * @param lateCount cycles that clients reported as late or refused
+   * @param bindingCount the pairs of a substation and a client that are attached to this gateway now
    */
   record CycleStatistics(
-      long lateCount, long failedCount, long maxLatencyUs, RecentCycles recent) {}
+      long lateCount, long failedCount, long maxLatencyUs, int bindingCount, RecentCycles recent) {}
 
   /**
    * A group's cycles in the last three seconds.

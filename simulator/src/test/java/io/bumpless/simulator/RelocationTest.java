@@ -148,6 +148,21 @@ class RelocationTest {
   }
 
   @Test
+  void moveToPinnedWorkersIsAppliedBeforeTheSlowestHasItsState() {
+    ComponentSpec relay = Probes.createRelay("a", "1", 200, Map.of("state_bytes", "" + (64 << 20)));
+    applyRelay(relay);
+    List<String> targets = List.of("worker-3", "worker-4", "worker-5");
+    simulation.getNetwork().setNodeConditions("worker-3", createSlowLink(150));
+
+    testbed.operator.applyNetwork(
+        Probes.createNetwork(new ComponentSpec(relay.definition(), 3, targets)));
+
+    assertThat(getRelay().readyNodes()).containsAll(FIRST_HOSTS).doesNotContain("worker-3");
+    testbed.waitUntil(() -> getRelay().nodes().equals(targets), () -> "the move has not ended");
+    checkCycles();
+  }
+
+  @Test
   void streamOfChangesDoesNotKeepReplicasOnASlowWorker() {
     applyRelay(Probes.createProbe("a-relay", 1, "a"));
     startStalls("worker-0");
@@ -299,6 +314,36 @@ class RelocationTest {
 
     assertThat(listUsedNodes(NodeRole.GATEWAY))
         .containsExactly("gateway-1", "gateway-2", "gateway-6");
+    checkCycles();
+  }
+
+  @Test
+  void groupLeavesTwoSlowGateways() {
+    applyRelay(Probes.createProbe("a-relay", 1, "a"));
+
+    startStalls("gateway-0");
+    startStalls("gateway-1");
+    runSeconds(30);
+
+    assertThat(listUsedNodes(NodeRole.GATEWAY)).hasSize(3).doesNotContain("gateway-0", "gateway-1");
+    checkCycles();
+  }
+
+  @Test
+  void groupKeepsTwoGatewaysThatItsClientReaches() {
+    List<String> knownGateways = List.of("gateway-0", "gateway-1", "gateway-2");
+    var _ =
+        simulation
+            .getNetwork()
+            .addFilter(
+                (sender, receiver, _) -> !sender.equals("client") || knownGateways.contains(receiver));
+    applyRelay(Probes.createProbe("a-relay", 1, "a"));
+
+    startStalls("gateway-0");
+    startStalls("gateway-1");
+    runSeconds(40);
+
+    assertThat(listUsedNodes(NodeRole.GATEWAY)).filteredOn(knownGateways::contains).hasSize(2);
     checkCycles();
   }
 

@@ -111,7 +111,8 @@ final class GroupDelivery {
     // The managers must see a partial stall too, although it does not refuse the whole group.
     return activity.getStatistics(
         context.counts().getStoredCounts(groupId),
-        Math.max(countBacklogTicks(), window.getExcessTickCount()));
+        Math.max(countBacklogTicks(), window.getExcessTickCount()),
+        context.sessions().getGroupBindingCount(groupId));
   }
 
   List<StreamReport.Delivery> listDeliveries() {

@@ -98,11 +98,12 @@ final class RecentActivity {
   }
 
   GatewayReport.CycleStatistics getStatistics(
-      ResultPeerMessage.GroupCounts counts, long backlogTickCount) {
+      ResultPeerMessage.GroupCounts counts, long backlogTickCount, int bindingCount) {
     return new GatewayReport.CycleStatistics(
         counts.lateCount(),
         counts.failed().count(),
         maxLatencyUs,
+        bindingCount,
         new GatewayReport.RecentCycles(
             onTime.getSum(),
             misses.getCount(),

@@ -34,7 +34,7 @@ import java.util.TreeMap;
 final class SealerRole implements Role {
 
   private static final GatewayReport.CycleStatistics NO_CYCLES =
-      new GatewayReport.CycleStatistics(0, 0, 0, GatewayReport.RecentCycles.NONE);
+      new GatewayReport.CycleStatistics(0, 0, 0, 0, GatewayReport.RecentCycles.NONE);
 
   private final Environment environment;
   private final SealHistory history;

@@ -7,6 +7,7 @@ import io.bumpless.manager.cluster.SavedStateLayout;
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.Hosting;
 import io.bumpless.manager.state.Transition;
+import io.bumpless.model.plan.Replication;
 import io.bumpless.protocol.GatewayAssignment.GroupPlan;
 import io.bumpless.protocol.PreparationReport;
 import io.bumpless.protocol.SavedStateId;
@@ -205,7 +206,10 @@ public final class Preparation {
 
   private Optional<String> findUnmetPrecondition(int streamId, List<String> targets) {
     DeployedComponent component = layout.getOverlap().getComponent(streamId);
-    List<String> participants = readiness.listReachableHosts(component, targets);
+    List<String> participants =
+        readiness.listReachableHosts(component, targets).stream()
+            .filter(host -> !isOutpaced(host, component, targets))
+            .toList();
     for (String host : participants) {
       if (!readiness.isReady(host, streamId) && observation.isTransferring(host, streamId)) {
         return Optional.of(
@@ -242,6 +246,24 @@ public final class Preparation {
               + " has too few replicas on its new workers that are up, caught up and prepared");
     }
     return Optional.empty();
+  }
+
+  /**
+   * Returns true if a target of a move has copied less than half of the state, and all others are
+   * ready. The old hosts run until it has the rest, so it is only a straggler.
+   */
+  private boolean isOutpaced(String host, DeployedComponent component, List<String> targets) {
+    int streamId = component.streamId();
+    WorkerReport.Status status = observation.workers().get(host);
+    return targets.size() >= Replication.MIN_VOTING_REPLICA_COUNT
+        && targets.contains(host)
+        && !targets.containsAll(component.hosting().hosts())
+        && status != null
+        && status.transfers().stream()
+            .filter(transfer -> transfer.streamId() == streamId && !transfer.isMigration())
+            .anyMatch(transfer -> transfer.completedBytes() < transfer.totalBytes() / 2)
+        && targets.stream()
+            .allMatch(target -> target.equals(host) || readiness.isReady(target, streamId));
   }
 
   private Optional<String> checkOrigin(int streamId) {

@@ -35,6 +35,9 @@ final class MembershipPlanner {
   /** A gateway takes groups from a slow one up to this share of the mean count. */
   private static final int MAX_LOAD_PERCENT = 150;
 
+  /** It may always have this many more than the mean, so that few groups can share the fastest. */
+  private static final int MIN_EXTRA_GROUP_COUNT = 3;
+
   private final DesiredState desired;
   private final Observation observation;
   private final Map<String, State> states;
@@ -126,19 +129,21 @@ final class MembershipPlanner {
 
   private boolean canRelieve(String spare, SlowNode slow, SlowGateways slowGateways) {
     int memberCount = groupCountsByGateway.values().stream().mapToInt(Integer::intValue).sum();
-    return slowGateways.isWorthJoining(spare, slow)
-        && getGroupCount(spare)
-            < Math.ceilDiv(memberCount * MAX_LOAD_PERCENT, 100 * zonesByGateway.size());
+    int maxGroupCount =
+        Math.max(
+            Math.ceilDiv(memberCount * MAX_LOAD_PERCENT, 100 * zonesByGateway.size()),
+            memberCount / zonesByGateway.size() + MIN_EXTRA_GROUP_COUNT);
+    return slowGateways.isWorthJoining(spare, slow) && getGroupCount(spare) < maxGroupCount;
   }
 
   /**
    * Returns the members with the least loaded of the spares that {@code isSuitable} accepts in
-   * place of {@code leaving}. They keep as many zones, and a majority of the first members.
+   * place of {@code leaving}. They keep as many zones.
    */
   private Optional<List<String>> replaceMember(
       GroupPlan group, String leaving, Predicate<String> isSuitable) {
     List<String> current = group.targetMembership().gateways();
-    if (observation.getVoters(group).size() < current.size()) {
+    if (observation.getVoters(group).size() < current.size() || !keepsClients(group, leaving)) {
       return Optional.empty();
     }
     return listSpares(current)
@@ -148,15 +153,22 @@ final class MembershipPlanner {
             spare ->
                 current.stream().map(member -> member.equals(leaving) ? spare : member).toList())
         .filter(members -> countZones(members) >= countZones(current))
-        .filter(members -> hasInitialMajority(group, members))
         .findFirst();
   }
 
-  /** Every client of a group has known its first members. */
-  private static boolean hasInitialMajority(GroupPlan group, List<String> members) {
-    return group
-        .targetMembership()
-        .isMajority((int) members.stream().filter(group.initialGateways()::contains).count());
+  /**
+   * A client may lack the address of a spare, so the clients must be attached to all members that
+   * stay. They know the first members, even while none of them runs.
+   */
+  private boolean keepsClients(GroupPlan group, String leaving) {
+    Map<String, Integer> bindingCounts = new HashMap<>();
+    observation
+        .getMembers(group)
+        .forEach((member, status) -> bindingCounts.put(member, status.cycles().bindingCount()));
+    int requiredCount = bindingCounts.values().stream().reduce(1, Math::max);
+    return group.targetMembership().gateways().stream()
+        .filter(member -> !member.equals(leaving) && !group.initialGateways().contains(member))
+        .allMatch(member -> bindingCounts.getOrDefault(member, 0) >= requiredCount);
   }
 
   /** A spare shares a zone with a member only if no other zone is about to have one again. */
@@ -190,10 +202,7 @@ final class MembershipPlanner {
     return Optional.of(new MemberEdit(group.groupId(), target, true));
   }
 
-  /**
-   * Lists the replacements of one member that add a zone, or that even out the counts of groups.
-   * The latter keep a majority of the first members, which every client of the group has known.
-   */
+  /** Lists the replacements of one member that add a zone, or that even out the counts of groups. */
   private Stream<MemberEdit> listBalancingEdits(GroupPlan group) {
     List<String> current = group.targetMembership().gateways();
     if (!current.stream().allMatch(gateway -> getState(gateway) == State.STABLE)) {
@@ -216,7 +225,7 @@ final class MembershipPlanner {
     members.add(spare);
     long addedZoneCount = countZones(members) - countZones(current);
     boolean isMoreEven =
-        getGroupCount(leaving) > getGroupCount(spare) + 1 && hasInitialMajority(group, members);
+        getGroupCount(leaving) > getGroupCount(spare) + 1 && keepsClients(group, leaving);
     return addedZoneCount > 0 || (addedZoneCount == 0 && isMoreEven)
         ? Optional.of(members)
         : Optional.empty();

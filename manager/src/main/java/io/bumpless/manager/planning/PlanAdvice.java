@@ -28,6 +28,12 @@ final class PlanAdvice {
   /** All groups seal at once, so a busier gateway delays cycles long before it is saturated. */
   private static final int MAX_GATEWAY_UTILIZATION_PERCENT = 50;
 
+  /** With this many workers, some machines are always slow. See journal/leaving-slow-gateways.md. */
+  private static final int LARGE_CLUSTER_WORKER_COUNT = 100;
+
+  /** Per zone. Among twice as many, this many are nearly always fast. */
+  private static final int MIN_FAST_GATEWAY_COUNT = 4;
+
   /** A group gets a warning if inputs of this size would overload its gateways. */
   private static final long USUAL_INPUT_BYTES = 1024;
 
@@ -67,8 +73,10 @@ final class PlanAdvice {
                     .formatted(name))
         .forEach(warnings::add);
     PlanAdvice advice = new PlanAdvice(network);
+    int gatewayCount = topology.getNames(NodeRole.GATEWAY).size();
     advice
-        .describeGatewayCount(topology.getNames(NodeRole.GATEWAY).size())
+        .describeGatewayCount(gatewayCount)
+        .or(() -> advice.describeSpareGateways(gatewayCount, topology))
         .ifPresent(warnings::add);
     advice.describeLargestGroup().ifPresent(warnings::add);
     return report.withWarnings(warnings);
@@ -92,10 +100,7 @@ final class PlanAdvice {
 
   private Optional<String> describeGatewayCount(int gatewayCount) {
     int memberCount = Math.min(gatewayCount, CostModel.ZONES_PER_GROUP);
-    long loadUs =
-        sizesByGroup.size() * GROUP_COST_US + network.substations().size() * SUBSTATION_COST_US;
-    long maxGroupCount = (long) sizesByGroup.size() + ungroupedCount;
-    long neededCount = memberCount * Math.min(maxGroupCount, Math.ceilDiv(loadUs, maxLoadUs));
+    long neededCount = memberCount * countNeededGatewaysPerZone();
     return neededCount <= gatewayCount
         ? Optional.empty()
         : Optional.of(
@@ -103,9 +108,34 @@ final class PlanAdvice {
                 .formatted(
                     network.substations().size(),
                     CostModel.getUtilizationPercent(
-                        loadUs * memberCount / gatewayCount, network.timing()),
+                        computeLoadUs() * memberCount / gatewayCount, network.timing()),
                     gatewayCount,
                     neededCount));
+  }
+
+  /** Groups can leave the slower half of a zone's gateways only if the others have room. */
+  private Optional<String> describeSpareGateways(int gatewayCount, Topology topology) {
+    long busyCount =
+        Math.max(countNeededGatewaysPerZone(), Math.min(getMaxGroupCount(), MIN_FAST_GATEWAY_COUNT));
+    long advisedCount = 2 * busyCount * CostModel.ZONES_PER_GROUP;
+    return advisedCount <= gatewayCount
+            || topology.getNames(NodeRole.WORKER).size() < LARGE_CLUSTER_WORKER_COUNT
+        ? Optional.empty()
+        : Optional.of(
+            "with %d gateways, groups find few faster ones when some stall; on machines that share their hosts, use %d gateways"
+                .formatted(gatewayCount, advisedCount));
+  }
+
+  private long countNeededGatewaysPerZone() {
+    return Math.min(getMaxGroupCount(), Math.ceilDiv(computeLoadUs(), maxLoadUs));
+  }
+
+  private long computeLoadUs() {
+    return sizesByGroup.size() * GROUP_COST_US + network.substations().size() * SUBSTATION_COST_US;
+  }
+
+  private long getMaxGroupCount() {
+    return (long) sizesByGroup.size() + ungroupedCount;
   }
 
   /** Each gateway of a group handles all its inputs, so more gateways do not help. */

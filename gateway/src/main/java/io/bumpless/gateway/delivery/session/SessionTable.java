@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import org.agrona.collections.Int2IntCounterMap;
 import org.jspecify.annotations.Nullable;
 
 /** The open sessions, indexed by client and by the substations whose results they receive. */
@@ -35,6 +36,7 @@ public final class SessionTable {
   private final PartialAttaches partialAttaches = new PartialAttaches();
   private final Map<String, Session> sessionsByClient = new LinkedHashMap<>();
   private final Map<String, List<Receiver>> receiversBySubstation = new HashMap<>();
+  private final Int2IntCounterMap bindingCountsByGroup = new Int2IntCounterMap(0);
   private final FlushQueue flushQueue;
   private long version;
 
@@ -92,6 +94,11 @@ public final class SessionTable {
 
   List<Receiver> getReceivers(String substation) {
     return receiversBySubstation.getOrDefault(substation, List.of());
+  }
+
+  /** Returns the count of all sessions' bindings to a group. */
+  public int getGroupBindingCount(int groupId) {
+    return bindingCountsByGroup.get(groupId);
   }
 
   int getBindingCount(String client) {
@@ -202,6 +209,7 @@ public final class SessionTable {
       return false;
     }
     version++;
+    bindingCountsByGroup.incrementAndGet(binding.groupId());
     receivers.add(new Receiver(session, binding.groupId(), binding.handle()));
     // The sealer's index has the same instance of the name, so a lookup compares no characters.
     session.bindingsByHandle.put(
@@ -217,6 +225,7 @@ public final class SessionTable {
     }
     version++;
     for (Binding binding : session.bindingsByHandle.values()) {
+      bindingCountsByGroup.decrementAndGet(binding.groupId());
       receiversBySubstation.computeIfPresent(
           binding.substation(),
           (_, receivers) -> {
