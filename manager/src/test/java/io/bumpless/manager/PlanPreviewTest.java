@@ -110,7 +110,8 @@ class PlanPreviewTest {
     return createFastCluster(3, substationCount, groupSize);
   }
 
-  private static ManagerFixture createFastCluster(int workerCount, int substationCount, int groupSize) {
+  private static ManagerFixture createFastCluster(
+      int workerCount, int substationCount, int groupSize) {
     ManagerFixture cluster = new ManagerFixture(workerCount);
     cluster.network.timing = new Timing(120, 25_000, 5_000);
     cluster.network.components.clear();

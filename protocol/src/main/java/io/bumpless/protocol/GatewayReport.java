@@ -74,7 +74,8 @@ public sealed interface GatewayReport extends Message {
    * counts, so the highest of theirs is the group's.
    *
    * @param lateCount cycles that clients reported as late or refused
-   * @param bindingCount the pairs of a substation and a client that are attached to this gateway now
+   * @param bindingCount the pairs of a substation and a client that are attached to this gateway
+   *     now
    */
   record CycleStatistics(
       long lateCount, long failedCount, long maxLatencyUs, int bindingCount, RecentCycles recent) {}

@@ -336,7 +336,8 @@ class RelocationTest {
         simulation
             .getNetwork()
             .addFilter(
-                (sender, receiver, _) -> !sender.equals("client") || knownGateways.contains(receiver));
+                (sender, receiver, _) ->
+                    !sender.equals("client") || knownGateways.contains(receiver));
     applyRelay(Probes.createProbe("a-relay", 1, "a"));
 
     startStalls("gateway-0");

@@ -202,7 +202,9 @@ final class MembershipPlanner {
     return Optional.of(new MemberEdit(group.groupId(), target, true));
   }
 
-  /** Lists the replacements of one member that add a zone, or that even out the counts of groups. */
+  /**
+   * Lists the replacements of one member that add a zone, or that even out the counts of groups.
+   */
   private Stream<MemberEdit> listBalancingEdits(GroupPlan group) {
     List<String> current = group.targetMembership().gateways();
     if (!current.stream().allMatch(gateway -> getState(gateway) == State.STABLE)) {

@@ -28,7 +28,9 @@ final class PlanAdvice {
   /** All groups seal at once, so a busier gateway delays cycles long before it is saturated. */
   private static final int MAX_GATEWAY_UTILIZATION_PERCENT = 50;
 
-  /** With this many workers, some machines are always slow. See journal/leaving-slow-gateways.md. */
+  /**
+   * With this many workers, some machines are always slow. See journal/leaving-slow-gateways.md.
+   */
   private static final int LARGE_CLUSTER_WORKER_COUNT = 100;
 
   /** Per zone. Among twice as many, this many are nearly always fast. */
@@ -116,7 +118,8 @@ final class PlanAdvice {
   /** Groups can leave the slower half of a zone's gateways only if the others have room. */
   private Optional<String> describeSpareGateways(int gatewayCount, Topology topology) {
     long busyCount =
-        Math.max(countNeededGatewaysPerZone(), Math.min(getMaxGroupCount(), MIN_FAST_GATEWAY_COUNT));
+        Math.max(
+            countNeededGatewaysPerZone(), Math.min(getMaxGroupCount(), MIN_FAST_GATEWAY_COUNT));
     long advisedCount = 2 * busyCount * CostModel.ZONES_PER_GROUP;
     return advisedCount <= gatewayCount
             || topology.getNames(NodeRole.WORKER).size() < LARGE_CLUSTER_WORKER_COUNT
