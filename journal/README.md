@@ -17,6 +17,7 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Refusing inputs, and keeping groups independent](bounded-backlog.md)
 - [Forward steps of a majority of gateway clocks](clock-steps.md)
 - [The result log](result-log.md)
+- [Signals](signals.md)
 - [Subscriptions to voted outputs](subscriptions.md)
 - [Copying history back to a gateway](history-recovery.md)
 - [Cycle counts that do not fall](cycle-counts.md)

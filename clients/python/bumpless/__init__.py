@@ -2,6 +2,7 @@
 
 from .client import Command, CycleResult, Listener, SubstationClient
 from .cluster import Cluster
+from .signals import SignalClient, SignalError
 from .subscription import Interruption, Loss, Output, Subscription
 
 __all__ = [
@@ -12,6 +13,8 @@ __all__ = [
     "Listener",
     "Loss",
     "Output",
+    "SignalClient",
+    "SignalError",
     "Subscription",
     "SubstationClient",
 ]

@@ -15,6 +15,10 @@ class Cluster:
     def read_gateways(self) -> dict[str, tuple[str, int]]:
         return self._read_addresses("gateway", "port")
 
+    def read_managers(self) -> dict[str, tuple[str, int]]:
+        """Return the address of each manager's HTTP API."""
+        return self._read_addresses("manager", "http_port")
+
     def _read_addresses(self, role: str, port_key: str) -> dict[str, tuple[str, int]]:
         lines = (line.partition("=") for line in self._cluster_file.read_text(encoding="utf-8-sig").splitlines())
         values = {key.strip(): value.strip() for key, _, value in lines}

@@ -134,12 +134,7 @@ class Connection:
     ) -> None:
         writer.write(bytes([self.traffic_class]))
         await writer.start_tls(context)
-        certificate = writer.get_extra_info("peercert")
-        if int(certificate["serialNumber"], 16) in self._credential.revoked_serials:
-            raise ConnectionError(f"the peer's certificate with serial={certificate['serialNumber']} is revoked")
-        subject = dict(attribute for (attribute,) in certificate["subject"])
-        if subject != {"organizationalUnitName": "gateway", "commonName": self.gateway}:
-            raise ConnectionError(f"the peer's certificate has subject={subject}")
+        self._credential.check_peer(writer.get_extra_info("peercert"), "gateway", self.gateway)
         writer.write(struct.pack(">Iiq", 12, PROTOCOL_VERSION, instance_id))
         (version,) = struct.unpack_from(">i", await self._read_frame(reader))
         if version != PROTOCOL_VERSION:

@@ -46,6 +46,14 @@ class Credential:
         self.revoked_serials = self._candidate_serials = parse_revoked_serials(self._contents[-1] or b"")
         self.candidate: ssl.SSLContext | None = None
 
+    def check_peer(self, certificate: dict, kind: str, name: str) -> None:
+        """Raise `ConnectionError` unless the verified `certificate` is a valid one of that node."""
+        if int(certificate["serialNumber"], 16) in self.revoked_serials:
+            raise ConnectionError(f"the peer's certificate with serial={certificate['serialNumber']} is revoked")
+        subject = dict(attribute for (attribute,) in certificate["subject"])
+        if subject != {"organizationalUnitName": kind, "commonName": name}:
+            raise ConnectionError(f"the peer's certificate has subject={subject}")
+
     def adopt_candidate(self) -> None:
         if self.candidate:
             self.revoked_serials |= self._candidate_serials

@@ -23,6 +23,7 @@ import io.bumpless.cli.operator.StatusCommand;
 import io.bumpless.cli.pmu.PmuCommand;
 import io.bumpless.cli.rig.DemoCommand;
 import io.bumpless.cli.rig.RigCommand;
+import io.bumpless.cli.signal.SignalCommand;
 import io.bumpless.cli.state.StateCommand;
 import io.bumpless.cli.subscription.SubscribeCommand;
 import java.io.PrintWriter;
@@ -49,6 +50,7 @@ public final class Main {
           PlanCommand.class,
           ApplyCommand.class,
           SetCommand.class,
+          SignalCommand.class,
           RolloutCommand.class,
           CommitCommand.class,
           CancelCommand.class,

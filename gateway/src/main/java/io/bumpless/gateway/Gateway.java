@@ -138,6 +138,7 @@ public final class Gateway implements Role {
   private void handleCommand(String sender, GatewayCommand command) {
     switch (command) {
       case GatewayCommand.TrustDisk(long incarnation) -> sealer.trustDisk(incarnation);
+      case GatewayCommand.OfferSignal offer -> sealer.handleOffers(sender, offer);
       case GatewayCommand.OutputLocations locations ->
           delivery.getOutputServer().handleLocations(sender, locations);
       case GatewayCommand.Activate activate -> sealer.handleActivate(activate);

@@ -11,6 +11,7 @@ import io.bumpless.manager.maintenance.Maintainer;
 import io.bumpless.manager.membership.MembershipDriver;
 import io.bumpless.manager.planning.PlanningService;
 import io.bumpless.manager.relocation.RelocationDriver;
+import io.bumpless.manager.signal.SignalDriver;
 import io.bumpless.manager.state.DesiredState;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,7 @@ public final class Leader {
   private final AutomaticReverter reverter;
   private final RolloutDriver rollouts;
   private final RunTimeTracker runTimes;
+  private final SignalDriver signals;
   private final OutputLocator outputLocator = new OutputLocator();
   private long timerCount;
   private boolean isAdvanceRequested = true;
@@ -58,6 +60,7 @@ public final class Leader {
     relocations = new RelocationDriver(context);
     reverter = new AutomaticReverter(context);
     runTimes = new RunTimeTracker(context);
+    signals = new SignalDriver(context);
     rollouts = new RolloutDriver(context, runTimes);
   }
 
@@ -71,6 +74,10 @@ public final class Leader {
 
   public ChangeScheduler getChanges() {
     return changes;
+  }
+
+  public SignalDriver getSignals() {
+    return signals;
   }
 
   OutputLocator getOutputLocator() {
@@ -93,6 +100,7 @@ public final class Leader {
   }
 
   void finishTurn() {
+    signals.proposeAnswers();
     if (!isAdvanceRequested || isAdvancePaused) {
       return;
     }
@@ -122,6 +130,7 @@ public final class Leader {
       context.monitor().pollGateways();
       context.monitor().pollWorkers();
       planning.retryInspections();
+      signals.repeatOffers();
       context.artifacts().advance(context::propose);
       findCurrentLayout()
           .ifPresent(layout -> context.shadows().pollRuns(layout, context.getState().getChanges()));

@@ -105,12 +105,16 @@ public final class Manager implements Role, ReplicatedLog.StateMachine {
           .send(
               sender,
               leader.getOutputLocator().locateOutputs(state.getDesired().deployment(), names));
+    } else if (leader != null && message instanceof GatewayReport.SignalOutcome answer) {
+      leader.getSignals().handleOutcome(answer.offer(), answer.outcome());
     } else if (leader != null) {
       switch (message) {
         case WorkerReport.Status _, WorkerReport.StatusDelta _ ->
             leader.getContext().monitor().handleWorkerStatus(sender, message);
-        case GatewayReport.Status status ->
-            leader.getContext().monitor().handleStatus(sender, status);
+        case GatewayReport.Status status -> {
+          leader.getSignals().recordClock(sender, status.unixUs());
+          leader.getContext().monitor().handleStatus(sender, status);
+        }
         case AssignmentMessage.MissingBase missing ->
             leader.getContext().monitor().handleMissingBase(sender, missing);
         case WorkerReport.ShadowStatus status ->
@@ -144,11 +148,15 @@ public final class Manager implements Role, ReplicatedLog.StateMachine {
   @Override
   public void applyEntry(long index, byte[] entry) {
     LogEntry decoded = LogMigration.applyEntry(state, index, entry);
+    boolean isSignal =
+        decoded instanceof LogEntry.SendSignal || decoded instanceof LogEntry.SettleSignals;
     LOGGER
-        .atLevel(decoded instanceof LogEntry.Maintain ? Level.DEBUG : Level.INFO)
+        .atLevel(isSignal || decoded instanceof LogEntry.Maintain ? Level.DEBUG : Level.INFO)
         .log("Log entry {}: {}", index, decoded.getClass().getSimpleName());
     watchers.checkAll(decoded);
-    if (leader != null) {
+    if (leader != null && isSignal) {
+      leader.getSignals().sendNewOffers();
+    } else if (leader != null) {
       leader.requestAdvance();
     }
   }

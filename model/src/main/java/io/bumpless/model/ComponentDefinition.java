@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param artifactSha256 lowercase hexadecimal hash of the JAR that provides {@code type}; null for
  *     a built-in type
  * @param inputs components or substations, read at the same tick
- * @param delayedInputs components, read at the previous tick, or held if they are slow
+ * @param delayedInputs components, read at the previous tick, or held if they are slow; and signals
  * @param wcetUs declared worst-case execution time of one step
  * @param params scalar values as text, and lists or maps as JSON text
  * @param semanticsVersion the {@link SemanticsVersion} under which the component runs

@@ -169,7 +169,17 @@ public record GatewayAssignment(
       Epoch epoch,
       Timing timing,
       List<SubstationPlan> substations,
-      List<DelayedLink> delayedLinks) {
+      List<DelayedLink> delayedLinks,
+      @Since(4) List<SignalPlan> signals) {
+
+    /** Creates a revision without signals. */
+    public GroupRevision(
+        Epoch epoch,
+        Timing timing,
+        List<SubstationPlan> substations,
+        List<DelayedLink> delayedLinks) {
+      this(epoch, timing, substations, delayedLinks, List.of());
+    }
 
     /**
      * Returns those of {@code revisions} that differ from their predecessor in more than the epoch.
@@ -186,22 +196,30 @@ public record GatewayAssignment(
 
     /** Returns a revision that shares this one's lists. */
     public GroupRevision withEpoch(Epoch newEpoch) {
-      return new GroupRevision(newEpoch, timing, substations, delayedLinks);
+      return new GroupRevision(newEpoch, timing, substations, delayedLinks, signals);
     }
 
     /** Returns true if {@code other} differs at most in its epoch. */
     public boolean hasSameContent(GroupRevision other) {
       return Objects.equals(timing, other.timing)
           && Objects.equals(substations, other.substations)
-          && Objects.equals(delayedLinks, other.delayedLinks);
+          && Objects.equals(delayedLinks, other.delayedLinks)
+          && Objects.equals(signals, other.signals);
     }
 
     /** Returns the streams that the group publishes. */
     public List<Integer> getSealedStreamIds() {
       return Stream.concat(
-              substations.stream().map(SubstationPlan::inputStreamId),
+              streamSensorStreamIds().boxed(),
               delayedLinks.stream().map(DelayedLink::sealedStreamId))
           .toList();
+    }
+
+    /** Returns the streams in the {@link SealRecord.Part#SENSORS} of a tick. */
+    public IntStream streamSensorStreamIds() {
+      return IntStream.concat(
+          substations.stream().mapToInt(SubstationPlan::inputStreamId),
+          signals.stream().mapToInt(SignalPlan::streamId));
     }
 
     /** Returns the streams that the group reads: its commands, and the producers of its links. */
@@ -244,4 +262,7 @@ public record GatewayAssignment(
           producer, producerStreamId, sealedStreamId, consumers, rates.resolveStart(epoch));
     }
   }
+
+  /** A signal, whose values the group seals into {@code streamId} for {@code consumers}. */
+  public record SignalPlan(String name, int streamId, List<String> consumers) {}
 }

@@ -46,4 +46,9 @@ public sealed interface GatewayCommand extends Message {
 
   /** The stream of a running component, which is the only one that {@code route} lists. */
   record OutputLocation(String component, String payloadType, StreamRoute route) {}
+
+  /**
+   * Asks for a {@link GatewayReport.SignalOutcome} of each of {@code offers}, once it is decided.
+   */
+  record OfferSignal(byte[] payload, List<SignalOffer> offers) implements GatewayCommand {}
 }

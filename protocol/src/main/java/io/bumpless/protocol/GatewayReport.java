@@ -31,6 +31,9 @@ public sealed interface GatewayReport extends Message {
       long incarnation)
       implements GatewayReport {}
 
+  /** The answer to one offer of a {@link GatewayCommand.OfferSignal}. */
+  record SignalOutcome(SignalOffer offer, SignalOffer.Outcome outcome) implements GatewayReport {}
+
   /** Asks the leader which workers publish {@code components}, to which clients subscribe. */
   record LocateOutputs(List<String> components) implements GatewayReport {}
 

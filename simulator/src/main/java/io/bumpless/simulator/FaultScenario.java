@@ -24,6 +24,8 @@ final class FaultScenario {
   private static final Duration ACTIVATION_TIME = Duration.ofMillis(250);
   private static final int ROUND_COUNT = 130;
   private static final int MEAN_DRAIN_INTERVAL_ROUNDS = 50;
+  private static final int MEAN_SIGNAL_INTERVAL_ROUNDS = 3;
+  private static final List<String> SUBSCRIBED_COMPONENTS = List.of("c0", "c4");
   private static final Duration RECOVERY_TIME = Duration.ofSeconds(10);
   private static final Duration FINAL_LOAD = Duration.ofSeconds(1);
 
@@ -41,6 +43,7 @@ final class FaultScenario {
 
   private final FaultInjector faults;
   private final SavedStateMonitor savedStates = new SavedStateMonitor();
+  private final SimulatedSubscriber subscriber;
   private Set<String> componentNames = Set.of();
 
   FaultScenario(Testbed testbed, Disturbance disturbance, int minReplicas) {
@@ -58,6 +61,8 @@ final class FaultScenario {
             : null;
     faults = new FaultInjector(testbed.simulation, testbed.cluster, testbed.log);
     testbed.simulation.getNetwork().addFilter(savedStates);
+    subscriber =
+        new SimulatedSubscriber(testbed, "historian", SUBSCRIBED_COMPONENTS, Duration.ZERO);
   }
 
   void runWithoutFaults() {
@@ -171,6 +176,9 @@ final class FaultScenario {
       if (random.nextInt(MEAN_DRAIN_INTERVAL_ROUNDS) == 0) {
         drainNextGateway();
       }
+      if (random.nextInt(MEAN_SIGNAL_INTERVAL_ROUNDS) == 0) {
+        testbed.dispatcher.sendValue(generator.chooseSignalName());
+      }
       testbed.simulation.runFor(ROUND);
       injectFaults.run();
     }
@@ -212,7 +220,7 @@ final class FaultScenario {
     testbed.waitUntil(
         () -> savedStates.listMissingCopies().isEmpty(),
         () -> savedStates.listMissingCopies().toString());
-    List<AbsentLink> lateLinks = testbed.checkHistory();
+    List<AbsentLink> lateLinks = testbed.checkHistory(subscriber.createCheck());
     testbed.checkDeadlines(result -> result.tick() >= recoveredTick);
     long excusedTick = disturbance.mayCostCycles() ? 0 : firstFaultyTick;
     List<AbsentLink> unexcused =

@@ -9,6 +9,7 @@ import io.bumpless.model.SubstationSpec;
 import io.bumpless.model.Value;
 import io.bumpless.model.ValueKind;
 import io.bumpless.protocol.SubstationReply.AbsentLink;
+import io.bumpless.protocol.api.SignalStatus;
 import io.bumpless.simulator.SimulatedOperator.Activation;
 import io.bumpless.simulator.SubstationFeed.CycleId;
 import java.time.Duration;
@@ -32,12 +33,19 @@ final class HistoryChecker {
   /** A dispute without further faults has chosen its candidates after this many ticks. */
   private static final long MAX_GAP_TICKS = 40;
 
+  /** A further check of each tick, once the reference has run it. */
+  interface TickCheck {
+    void checkTick(long tick, ReferenceRun reference);
+  }
+
   private final SubstationFeed feed;
   private final @Nullable SelectionMonitor selections;
   private final Map<Long, String> resetComponentsByTick = new HashMap<>();
   private final Map<String, Long> expectedEpochs = new HashMap<>();
 
   private final List<AbsentLink> lateSlowLinks = new ArrayList<>();
+  private final List<TickCheck> tickChecks = new ArrayList<>();
+  private List<SignalStatus> sentValues = List.of();
   private long maxGapTicks = MAX_GAP_TICKS;
   private long slowLinkCount;
 
@@ -56,6 +64,15 @@ final class HistoryChecker {
   /** Expects {@code component} to start from its initial state at {@code tick}. */
   void expectReset(String component, long tick) {
     resetComponentsByTick.put(tick, component);
+  }
+
+  /** Expects the signals to have exactly these outcomes. */
+  void expectSignals(List<SignalStatus> statuses) {
+    sentValues = statuses;
+  }
+
+  void addCheck(TickCheck check) {
+    tickChecks.add(check);
   }
 
   /** For a run in which a fault delays the dispute by up to {@code delay}. */
@@ -83,6 +100,8 @@ final class HistoryChecker {
           "P2: a selection has made %d ticks absent; maxGapTicks=%d"
               .formatted(selections.getMaxGapTicks(), maxGapTicks));
     }
+    SignalHistory signals = new SignalHistory(sentValues, activations);
+    signals.checkDeliveries();
     long minGapTick = findFirstDefectTick(activations);
     Deque<Activation> remaining = new ArrayDeque<>(activations);
     List<SubstationSpec> substations = List.of();
@@ -118,7 +137,10 @@ final class HistoryChecker {
                     tick,
                     substation -> getAcceptedPayload(new CycleId(substation, tick)),
                     (producer, consumer) ->
-                        absentLinks.contains(new AbsentLink(tick, producer, consumer))));
+                        absentLinks.contains(new AbsentLink(tick, producer, consumer))
+                            || signals.isSealedElsewhere(producer, consumer, tick),
+                    signal -> signals.findSealedPayload(signal, tick)));
+        tickChecks.forEach(check -> check.checkTick(tick, reference));
         for (SubstationSpec substation : substations) {
           CycleId id = new CycleId(substation.name(), tick);
           uncheckedCycles.remove(id);

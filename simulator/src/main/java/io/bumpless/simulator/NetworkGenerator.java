@@ -4,6 +4,7 @@ import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.ComponentDefinition.FailedInputPolicy;
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
+import io.bumpless.model.SignalSpec;
 import io.bumpless.model.StepRate;
 import io.bumpless.model.SubstationSpec;
 import io.bumpless.model.Timing;
@@ -21,6 +22,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +37,8 @@ final class NetworkGenerator {
   private static final int GROUP_COUNT = 3;
   private static final int MAX_SUBSTATIONS = 6;
   private static final int MAX_COMPONENTS = 10;
+  private static final int MAX_SIGNALS = 2;
+  private static final String SIGNAL_PREFIX = "v";
   private static final int MAX_EDIT_ATTEMPTS = 4;
   private static final int MAX_PERIOD_TICKS = 60;
   private static final int WCET_US = 10;
@@ -64,12 +68,18 @@ final class NetworkGenerator {
     List<String> substationNames = chooseNames("s", MAX_SUBSTATIONS, oldSubstations.keySet());
     List<String> componentNames = chooseNames("c", MAX_COMPONENTS, oldComponents.keySet());
 
+    List<String> signalNames =
+        chooseNames(
+            SIGNAL_PREFIX,
+            MAX_SIGNALS,
+            NetworkDiff.indexByName(current.signals(), SignalSpec::name).keySet());
     List<String> sources = new ArrayList<>(substationNames);
     List<ComponentSpec> components = new ArrayList<>();
     for (String name : componentNames) {
       ComponentSpec old = oldComponents.get(name);
       ComponentDefinition definition =
-          chooseDefinition(name, old == null ? null : old.definition(), sources, componentNames);
+          chooseDefinition(
+              name, old == null ? null : old.definition(), sources, componentNames, signalNames);
       components.add(
           old == null || random.nextInt(5) == 0
               ? placement.placeComponent(definition)
@@ -92,7 +102,13 @@ final class NetworkGenerator {
     return new Network(
         current.timing(),
         substations,
-        chooseRates(current.timing(), substations, components, oldComponents));
+        chooseRates(current.timing(), substations, components, oldComponents),
+        signalNames.stream().map(this::createSignal).toList());
+  }
+
+  /** Returns a name that a network may have. */
+  String chooseSignalName() {
+    return SIGNAL_PREFIX + random.nextInt(MAX_SIGNALS);
   }
 
   /** A component that nothing reads in the same tick may be slow. */
@@ -181,7 +197,7 @@ final class NetworkGenerator {
         placement.placeComponent(
             createDefinition(old.name(), old.inputs(), old.delayedInputs(), params)
                 .withRate(old.rate())));
-    return new Network(network.timing(), network.substations(), components);
+    return network.withComponents(components);
   }
 
   private List<String> chooseNames(String prefix, int maxCount, Set<String> oldNames) {
@@ -199,11 +215,13 @@ final class NetworkGenerator {
       String name,
       @Nullable ComponentDefinition old,
       List<String> sources,
-      List<String> componentNames) {
+      List<String> componentNames,
+      List<String> signalNames) {
     boolean isWiringKept =
         old != null
             && sources.containsAll(old.inputs())
-            && componentNames.containsAll(old.delayedInputs())
+            && old.delayedInputs().stream()
+                .allMatch(input -> componentNames.contains(input) || signalNames.contains(input))
             && random.nextInt(8) != 0;
     if (old != null && isWiringKept) {
       return random.nextInt(3) != 0
@@ -213,9 +231,13 @@ final class NetworkGenerator {
     return createDefinition(
         name,
         chooseNeighbours(name, sources, 1 + random.nextInt(3)),
-        chooseDistinct(
-            componentNames,
-            random.nextInt(4) == 0 ? 1 : (slowProbability == 0 ? 0 : random.nextInt(4))),
+        Stream.concat(
+                chooseDistinct(
+                    componentNames,
+                    random.nextInt(4) == 0 ? 1 : (slowProbability == 0 ? 0 : random.nextInt(4)))
+                    .stream(),
+                chooseDistinct(signalNames, random.nextInt(3) == 0 ? 1 : 0).stream())
+            .toList(),
         chooseParams(name));
   }
 
@@ -244,6 +266,12 @@ final class NetworkGenerator {
         params,
         FailedInputPolicy.FAIL,
         false);
+  }
+
+  /** Its range admits every value that is sent. */
+  private SignalSpec createSignal(String name) {
+    Double min = random.nextInt(8) == 0 ? -random.nextDouble() : null;
+    return new SignalSpec(name, SignalSpec.Type.NUMBER, 1, min, null, List.of());
   }
 
   private SortedMap<String, String> chooseParams(String name) {

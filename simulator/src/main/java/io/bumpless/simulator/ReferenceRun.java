@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,7 @@ final class ReferenceRun implements AutoCloseable {
   private final List<Interpreter> interpreters = new ArrayList<>();
   private final Set<List<String>> failedVersions = new HashSet<>();
   private @Nullable Network network;
+  private Set<String> slowNames = Set.of();
 
   ReferenceRun(boolean hasSelections) {
     for (int count = 0; count < (hasSelections ? 2 : 1); count++) {
@@ -34,10 +36,13 @@ final class ReferenceRun implements AutoCloseable {
 
   void switchNetwork(Network newNetwork) {
     network = newNetwork;
+    slowNames =
+        newNetwork.components().stream()
+            .filter(ComponentSpec::hasLongPeriod)
+            .map(ComponentSpec::name)
+            .collect(Collectors.toSet());
     Network failed =
-        new Network(
-            newNetwork.timing(),
-            newNetwork.substations(),
+        newNetwork.withComponents(
             newNetwork.components().stream().map(this::applyFailure).toList());
     forEachRun(
         interpreter -> interpreter.switchNetwork(failedVersions.isEmpty() ? newNetwork : failed));
@@ -50,12 +55,15 @@ final class ReferenceRun implements AutoCloseable {
   /** Returns true if {@code producer} is slow, and has an output for {@code tick}, the next one. */
   boolean hasDueSlowOutput(String producer, long tick) {
     Interpreter interpreter = interpreters.getFirst();
-    return interpreter.getInstance(producer).getDefinition().rate().hasLongPeriod()
-        && interpreter.findDueOutput(producer, tick) != null;
+    return slowNames.contains(producer) && interpreter.findDueOutput(producer, tick) != null;
   }
 
   Value getCommand(String substation) {
     return interpreters.getFirst().getCommand(substation);
+  }
+
+  Value getOutput(String component) {
+    return interpreters.getFirst().getOutput(component);
   }
 
   /** Takes a state that was selected after {@code tick}, the last one that has run. */

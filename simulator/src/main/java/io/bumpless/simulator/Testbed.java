@@ -18,6 +18,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * A simulated cluster with its substations and its operator. Methods that wait advance the
@@ -31,6 +32,7 @@ final class Testbed {
   final SimulatedCluster cluster;
   final SubstationFeed feed;
   final SimulatedOperator operator;
+  final SimulatedDispatcher dispatcher;
   final SelectionMonitor selections;
 
   Testbed(Simulation simulation, Topology topology) {
@@ -56,6 +58,7 @@ final class Testbed {
     cluster = new SimulatedCluster(simulation, topology, managerSettings);
     feed = new SubstationFeed(simulation, topology.getNames(NodeRole.GATEWAY), timing);
     operator = new SimulatedOperator(simulation, cluster, feed, log);
+    dispatcher = new SimulatedDispatcher(simulation, cluster, log);
   }
 
   List<String> getNames(NodeRole role) {
@@ -125,8 +128,10 @@ final class Testbed {
    *
    * @return the outputs of slow components that were too late
    */
-  List<AbsentLink> checkHistory() {
+  List<AbsentLink> checkHistory(HistoryChecker.TickCheck... tickChecks) {
     HistoryChecker checker = new HistoryChecker(feed);
+    checker.expectSignals(dispatcher.drainValues());
+    Stream.of(tickChecks).forEach(checker::addCheck);
     checker.checkHistory(operator.getActivations());
     log.addToCounter("slow output due", checker.getSlowLinkCount());
     log.addToCounter("slow output late", checker.getLateSlowLinks().size());

@@ -11,9 +11,11 @@ import io.bumpless.protocol.api.NetworkHistory.GroupVersion;
 import io.bumpless.protocol.substation.BatchBuffer;
 import io.bumpless.protocol.substation.CycleRecord;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -23,17 +25,25 @@ import java.util.zip.CRC32;
  * What gateways recorded of one tick of one or more input groups.
  *
  * @param inputs the payloads of the substations whose input was accepted
- * @param delayedInputs the payloads of the delayed links that were present, by producer
+ * @param delayedInputs the payloads of the delayed links and signals that were present, by producer
+ * @param absentSignals the signals of which a group has sealed no value, although another may have
  */
 record RecordedTick(
     long tick,
     Map<String, byte[]> inputs,
     Map<String, byte[]> delayedInputs,
     Set<SubstationReply.AbsentLink> absentLinks,
+    List<GatewayAssignment.SignalPlan> absentSignals,
     Map<String, Value> commands) {
 
   RecordedTick(long tick) {
-    this(tick, new HashMap<>(), new HashMap<>(), new HashSet<>(), new LinkedHashMap<>());
+    this(
+        tick,
+        new HashMap<>(),
+        new HashMap<>(),
+        new HashSet<>(),
+        new ArrayList<>(),
+        new LinkedHashMap<>());
   }
 
   /** Returns nothing if {@code sealed} is not the record from which the results were computed. */
@@ -53,17 +63,23 @@ record RecordedTick(
                 .allMatch(link -> recorded.addLink(link, results.get() != 0, sealed))
             && group.substations().stream()
                 .allMatch(substation -> recorded.addCycle(substation, results, sealed));
+    group.signals().forEach(signal -> recorded.addSignal(signal, sealed));
     return isConsistent ? Optional.of(recorded) : Optional.empty();
   }
 
   boolean isLinkAbsent(String producer, String consumer) {
-    return absentLinks.contains(new SubstationReply.AbsentLink(tick, producer, consumer));
+    return absentLinks.contains(new SubstationReply.AbsentLink(tick, producer, consumer))
+        || (delayedInputs.containsKey(producer)
+            && absentSignals.stream()
+                .anyMatch(
+                    plan -> plan.name().equals(producer) && plan.consumers().contains(consumer)));
   }
 
   void addAll(RecordedTick other) {
     inputs.putAll(other.inputs);
     delayedInputs.putAll(other.delayedInputs);
     absentLinks.addAll(other.absentLinks);
+    absentSignals.addAll(other.absentSignals);
     commands.putAll(other.commands);
   }
 
@@ -74,7 +90,7 @@ record RecordedTick(
   RecordedTick withoutAbsencesOf(Set<String> silentProducers) {
     Set<SubstationReply.AbsentLink> lateLinks = new HashSet<>(absentLinks);
     lateLinks.removeIf(link -> silentProducers.contains(link.producer()));
-    return new RecordedTick(tick, inputs, delayedInputs, lateLinks, commands);
+    return new RecordedTick(tick, inputs, delayedInputs, lateLinks, absentSignals, commands);
   }
 
   void runOn(Interpreter interpreter) {
@@ -93,6 +109,16 @@ record RecordedTick(
       delayedInputs.put(link.producer(), input.copyPayload());
     }
     return isAbsent != sealed.hasInput(link.sealedStreamId());
+  }
+
+  private void addSignal(GatewayAssignment.SignalPlan signal, SealRecord sealed) {
+    Value input = new Value();
+    sealed.readInput(signal.streamId(), input);
+    if (input.kind() == ValueKind.PRESENT) {
+      delayedInputs.put(signal.name(), input.copyPayload());
+    } else {
+      absentSignals.add(signal);
+    }
   }
 
   private boolean addCycle(

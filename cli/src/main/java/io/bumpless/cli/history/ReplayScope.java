@@ -54,9 +54,7 @@ final class ReplayScope {
 
   /** Returns the components in {@code names}, and every substation. */
   static Network selectComponents(Network network, Set<String> names) {
-    return new Network(
-        network.timing(),
-        network.substations(),
+    return network.withComponents(
         network.components().stream().filter(spec -> names.contains(spec.name())).toList());
   }
 

@@ -92,7 +92,8 @@ class BackupManifestTest {
             Stream.of("a", "b", "c").map(name -> new StateImport.Part(name, 1)).toList(),
             directory.computeStatesCrc32c(),
             List.of(),
-            VersionedCodec.AUDIT_RECORD.encode(new AuditRecord(List.of(change), List.of(loss))),
+            VersionedCodec.AUDIT_RECORD.encode(
+                new AuditRecord(List.of(change), List.of(loss), List.of())),
             null));
     return directory.verifyFiles();
   }

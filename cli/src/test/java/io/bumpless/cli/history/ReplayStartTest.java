@@ -69,6 +69,7 @@ class ReplayStartTest {
         List.of(new GatewayAssignment.SubstationPlan("north", 8, commandStreamId)),
         List.of(),
         firstTick,
-        endTick);
+        endTick,
+        List.of());
   }
 }

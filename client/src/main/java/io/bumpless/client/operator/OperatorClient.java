@@ -62,6 +62,7 @@ public final class OperatorClient implements AutoCloseable {
   private static final Duration LARGE_RESPONSE_TIME = Duration.ofSeconds(10);
 
   private final ManagerConnections connections;
+  private final SignalClient signals;
 
   /** Creates a client of the managers of {@code cluster}. It connects on first use. */
   public OperatorClient(Cluster cluster, Credential credential, Duration retryTimeout)
@@ -76,6 +77,7 @@ public final class OperatorClient implements AutoCloseable {
         credential.createSslContext(
             peer -> peer.kind() == Identity.Kind.MANAGER && managerUris.containsKey(peer.name()));
     connections = new ManagerConnections(managerUris, sslContext, retryTimeout);
+    signals = new SignalClient(connections, retryTimeout);
   }
 
   /** Returns the leader that the latest response named, without sending a request. */
@@ -297,6 +299,11 @@ public final class OperatorClient implements AutoCloseable {
   /** Returns the operations that export and import state, on this client's connections. */
   public StateClient getStateClient() {
     return new StateClient(connections);
+  }
+
+  /** Returns the operations on signals, on this client's connections. */
+  public SignalClient getSignalClient() {
+    return signals;
   }
 
   @Override

@@ -6,11 +6,12 @@ import io.bumpless.sdk.Setup;
 import io.bumpless.sdk.Step;
 import io.bumpless.sdk.Table;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns protection stages into a breaker command. An interlock must be known to be normal before
  * the breaker opens. The open command is latched, so one lost cycle cannot lose it; an operator
- * clears it by increasing {@code reset_count}.
+ * clears it with the signal {@code reset_signal}, or by increasing {@code reset_count}.
  */
 final class Dispatcher implements Component {
   static final String OUTPUT_TYPE = "breaker-command/1";
@@ -25,20 +26,23 @@ final class Dispatcher implements Component {
     UNPROTECTED
   }
 
+  private final int inputCount;
   private final int stageCount;
   private final List<String> unprotectedAlarms;
   private final long latchToken;
   private final Table latch;
+  private final @Nullable ResetSignal resetSignal;
 
   Dispatcher(Setup setup) {
-    int inputCount = setup.getInputNames().size();
+    latch = setup.declareTable("latch", Long.BYTES, 1);
+    resetSignal = ResetSignal.declareIfNamed(setup);
+    inputCount = setup.getInputNames().size() - (resetSignal == null ? 0 : 1);
     stageCount = inputCount - setup.getParameters().getInt("interlock_count", 0, inputCount - 1, 0);
     unprotectedAlarms =
         setup.getInputNames().stream()
             .map(name -> "the breaker is unprotected, because " + name + " has no good measurement")
             .toList();
     latchToken = 1 + setup.getParameters().getLong("reset_count", 0, Integer.MAX_VALUE, 0);
-    latch = setup.declareTable("latch", Long.BYTES, 1);
     setup.setStateFormat("dispatcher/1");
     setup.setSkippedStepAction(() -> setLatched(isLatched()));
     setup.setOutputType(OUTPUT_TYPE);
@@ -49,7 +53,11 @@ final class Dispatcher implements Component {
 
   @Override
   public void step(Step step) {
-    Action action = isLatched() ? Action.OPEN : chooseAction(step);
+    boolean staysLatched = isLatched() && (resetSignal == null || !resetSignal.followsTrip(step));
+    Action action = staysLatched ? Action.OPEN : chooseAction(step);
+    if (resetSignal != null && action == Action.OPEN && !staysLatched) {
+      resetSignal.recordTrip(step);
+    }
     setLatched(action == Action.OPEN);
     step.getOutput().allocate(Long.BYTES).setLong(0, action.ordinal());
   }
@@ -73,7 +81,7 @@ final class Dispatcher implements Component {
     boolean isPickedUp = false;
     boolean isUnknown = false;
     boolean isBlocked = false;
-    for (int inputIndex = 0; inputIndex < step.getInputCount(); inputIndex++) {
+    for (int inputIndex = 0; inputIndex < inputCount; inputIndex++) {
       RelayState state = RelayState.readState(step.getInput(inputIndex));
       // An unknown interlock would block a trip.
       if (state == RelayState.UNKNOWN) {

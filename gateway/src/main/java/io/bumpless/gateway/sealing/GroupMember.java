@@ -121,6 +121,11 @@ final class GroupMember {
     requestPoll();
   }
 
+  /** Adds an input for which {@code tick} does not wait. */
+  void submitSignal(int streamId, long tick, Value payload) {
+    collector.storeInput(tick, streamId, payload);
+  }
+
   void recordHeartbeat(String substation) {
     sources.recordContact(substation);
   }

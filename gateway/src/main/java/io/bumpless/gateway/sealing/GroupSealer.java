@@ -44,6 +44,7 @@ public final class GroupSealer implements Sealer {
 
   private final SealingContext context;
   private final Int2ObjectHashMap<GroupMember> groups = new Int2ObjectHashMap<>();
+  private final SignalSealer signals;
   private final Queue<GroupMember> pollQueue = new ArrayDeque<>();
   private final NavigableSet<Long> wakeTimesNs = new TreeSet<>();
   private Map<Integer, StoredGroup> storedGroups = new HashMap<>();
@@ -53,6 +54,7 @@ public final class GroupSealer implements Sealer {
   public GroupSealer(
       Environment environment, StreamHub hub, GatewaySettings settings, SubstationProbe probe) {
     SealLog sealLog = new SealLog(environment, settings);
+    signals = new SignalSealer(environment.transport(), groups::get);
     context =
         new SealingContext(
             environment,
@@ -101,6 +103,7 @@ public final class GroupSealer implements Sealer {
     }
     for (int groupId : retiredGroupIds) {
       requireNonNull(groups.remove(groupId)).close();
+      signals.discardOffers(groupId);
     }
     // An assignment is fsynced before its groups log anything, so the other groups are retired.
     storedGroups.clear();
@@ -131,6 +134,10 @@ public final class GroupSealer implements Sealer {
     }
   }
 
+  public void handleOffers(String manager, GatewayCommand.OfferSignal command) {
+    signals.handleOffers(manager, command);
+  }
+
   /** Advances the groups that had events, and passes those with new ticks to {@code onNewTicks}. */
   public void finishTurn(IntConsumer onNewTicks) {
     long wakeNs = Long.MAX_VALUE;
@@ -141,6 +148,7 @@ public final class GroupSealer implements Sealer {
         wakeNs = Math.min(wakeNs, group.getNextPollNs());
         if (group.takeNewTicks()) {
           onNewTicks.accept(group.getGroupId());
+          signals.answerOffers(group.getGroupId());
         }
       }
     }

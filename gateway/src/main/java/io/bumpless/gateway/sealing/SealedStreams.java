@@ -2,7 +2,6 @@ package io.bumpless.gateway.sealing;
 
 import io.bumpless.protocol.GatewayAssignment.DelayedLink;
 import io.bumpless.protocol.GatewayAssignment.GroupRevision;
-import io.bumpless.protocol.GatewayAssignment.SubstationPlan;
 import io.bumpless.protocol.SealRecord;
 import io.bumpless.runtime.trace.EventKind;
 import io.bumpless.runtime.trace.Tracer;
@@ -40,11 +39,7 @@ final class SealedStreams {
     groupId = timeline.getPlan().groupId();
     sensors =
         new InputStreams(
-            hub,
-            decided,
-            timeline,
-            revision -> revision.substations().stream().mapToInt(SubstationPlan::inputStreamId),
-            consensus::readSensors);
+            hub, decided, timeline, GroupRevision::streamSensorStreamIds, consensus::readSensors);
     links =
         new InputStreams(
             hub,

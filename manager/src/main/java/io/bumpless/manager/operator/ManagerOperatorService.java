@@ -28,6 +28,7 @@ import io.bumpless.protocol.api.RolloutState;
 import io.bumpless.protocol.api.RolloutStatus;
 import io.bumpless.protocol.api.SafeguardRequest;
 import io.bumpless.protocol.api.SearchResult;
+import io.bumpless.protocol.api.SignalService;
 import io.bumpless.protocol.api.StateService;
 import io.bumpless.protocol.api.StopVerdict;
 import io.bumpless.protocol.api.SubstationStatus;
@@ -49,6 +50,7 @@ public final class ManagerOperatorService implements OperatorService {
 
   private final LeaderRequests requests;
   private final ChangeRequests changes;
+  private final SignalService signals;
   private final StateWatchers watchers;
   private final StateRelay relay;
   private final ManagerDisks managerDisks;
@@ -64,6 +66,7 @@ public final class ManagerOperatorService implements OperatorService {
     this.managerDisks = managerDisks;
     this.requests = new LeaderRequests(eventLoop, leaders, watchers);
     this.changes = new ChangeRequests(requests, leaders, watchers);
+    this.signals = new ManagerSignalService(requests, leaders, watchers);
     this.watchers = watchers;
   }
 
@@ -265,5 +268,10 @@ public final class ManagerOperatorService implements OperatorService {
   @Override
   public StateService getStateService() {
     return new ManagerStateService(requests, relay);
+  }
+
+  @Override
+  public SignalService getSignalService() {
+    return signals;
   }
 }

@@ -63,7 +63,13 @@ final class ChangedRegions {
 
   /** Even a change without edits needs a region, to choose its activation tick. */
   private void findChangedKeys(PlanRequest request) {
-    Set<String> names = request.diff().collectNames();
+    Set<String> names = request.diff().withoutSignalEdits().collectNames();
+    // A signal is in no region, and only its addition or removal affects its consumers.
+    for (NetworkDiff.SignalEdit edit : request.diff().signals()) {
+      if (edit.before() == null || edit.after() == null) {
+        names.addAll(graph.getDelayedConsumers(edit.name()));
+      }
+    }
     for (String name : request.resetNames()) {
       names.add(name);
       names.addAll(graph.getDelayedConsumers(name));

@@ -73,7 +73,7 @@ public final class EditConflicts {
 
   /** Such a change has no effect, and no region of its own in which it could activate. */
   private static boolean hasLostItsRegions(NetworkDiff edits, Deployment deployment) {
-    Set<String> names = edits.collectConnectedNames();
+    Set<String> names = edits.withoutSignalEdits().collectConnectedNames();
     return !names.isEmpty()
         && edits.createNewEntries().equals(new Network(edits.oldTiming(), List.of(), List.of()))
         && (deployment.network().substations().isEmpty()

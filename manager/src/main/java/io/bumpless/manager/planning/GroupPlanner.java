@@ -13,6 +13,7 @@ import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.GatewayAssignment.DelayedLink;
 import io.bumpless.protocol.GatewayAssignment.GroupPlan;
 import io.bumpless.protocol.GatewayAssignment.GroupRevision;
+import io.bumpless.protocol.GatewayAssignment.SignalPlan;
 import io.bumpless.protocol.GatewayAssignment.SubstationPlan;
 import io.bumpless.protocol.GatewayReport;
 import io.bumpless.protocol.RateHistory;
@@ -42,6 +43,7 @@ final class GroupPlanner {
   private final Map<String, GroupPlan> runningGroups;
   private final Map<String, String> groupNamesBySubstation;
   private final Map<String, Map<String, DelayedLink>> linksByGroupAndProducer = new HashMap<>();
+  private final Map<String, Map<String, SignalPlan>> signalsByGroupAndName = new HashMap<>();
   private final Map<String, Integer> groupCountsByGateway = new HashMap<>();
 
   GroupPlanner(PlanRequest request, StreamIds streamIds) {
@@ -116,6 +118,17 @@ final class GroupPlanner {
     return link.sealedStreamId();
   }
 
+  /** Routes {@code signal} through the group of {@code substation}, and returns its stream. */
+  int addSignal(String substation, String signal, String consumer) {
+    String groupName = getGroupName(substation);
+    SignalPlan plan =
+        signalsByGroupAndName
+            .computeIfAbsent(groupName, _ -> new TreeMap<>())
+            .computeIfAbsent(signal, _ -> createSignalPlan(groupName, signal));
+    plan.consumers().add(consumer);
+    return plan.streamId();
+  }
+
   /** Returns each group of {@code groupNames} with its new revision. */
   List<GroupPlan> createPlans(Set<String> groupNames, long epoch) {
     Map<String, List<SubstationPlan>> substationsByGroup = new HashMap<>();
@@ -140,7 +153,8 @@ final class GroupPlanner {
                   new Epoch(epoch, Epoch.NOT_ACTIVATED),
                   timing,
                   substationsByGroup.getOrDefault(name, List.of()),
-                  links));
+                  links,
+                  List.copyOf(signalsByGroupAndName.getOrDefault(name, Map.of()).values())));
       GroupPlan running = runningGroups.get(name);
       plans.add(
           running != null
@@ -188,6 +202,17 @@ final class GroupPlanner {
             .findFirst()
             .orElseGet(streamIds::allocate);
     return new DelayedLink(producer, producerStreamId, sealedStreamId, new ArrayList<>(), rates);
+  }
+
+  private SignalPlan createSignalPlan(String groupName, String signal) {
+    int streamId =
+        Stream.ofNullable(runningGroups.get(groupName))
+            .flatMap(group -> group.revisions().getLast().signals().stream())
+            .filter(plan -> plan.name().equals(signal))
+            .mapToInt(SignalPlan::streamId)
+            .findFirst()
+            .orElseGet(streamIds::allocate);
+    return new SignalPlan(signal, streamId, new ArrayList<>());
   }
 
   private void assignNewSubstations() {

@@ -301,9 +301,11 @@ final class TransitionPlanner {
     List<Integer> inputIds = new ArrayList<>();
     spec.definition().inputs().forEach(input -> inputIds.add(streamIds.get(input)));
     for (String producer : spec.definition().delayedInputs()) {
+      String substation = findUpstreamSubstation(spec.name());
       inputIds.add(
-          groups.addDelayedLink(
-              findUpstreamSubstation(spec.name()), producer, computeRates(producer), spec.name()));
+          graph.isSignal(producer)
+              ? groups.addSignal(substation, producer, spec.name())
+              : groups.addDelayedLink(substation, producer, computeRates(producer), spec.name()));
     }
     DeployedComponent old = findKeptComponent(spec.name());
     boolean isRevised =

@@ -1,7 +1,5 @@
 package io.bumpless.manager.planning;
 
-import static java.util.Objects.requireNonNull;
-
 import io.bumpless.manager.state.Deployment;
 import io.bumpless.manager.state.Rollout;
 import io.bumpless.model.ComponentSpec;
@@ -102,9 +100,13 @@ public final class WavePlanner {
             .add(groupNames.apply(substation));
       }
     }
-    new TreeSet<>(diff.collectNames())
-        .forEach(
-            name -> requireNonNull(unitsByKey.get(regions.getKey(name))).entryNames().add(name));
+    for (String name : new TreeSet<>(diff.collectNames())) {
+      // Only a signal can be in no region. Any wave can then edit it.
+      unitsByKey
+          .getOrDefault(regions.getKey(name), unitsByKey.values().iterator().next())
+          .entryNames()
+          .add(name);
+    }
     return unitsByKey.values().stream()
         .filter(unit -> !unit.entryNames().isEmpty())
         .collect(Collectors.toCollection(ArrayList::new));
@@ -112,11 +114,7 @@ public final class WavePlanner {
 
   /** A producer is added or removed in the same wave as the delayed inputs that name it. */
   private static void connectDelayedInputs(Regions regions, NetworkDiff diff) {
-    Set<String> addedOrRemovedNames =
-        diff.components().stream()
-            .filter(edit -> edit.before() == null || edit.after() == null)
-            .map(NetworkDiff.ComponentEdit::name)
-            .collect(Collectors.toSet());
+    Set<String> addedOrRemovedNames = diff.collectReplacedProducers();
     for (Network entries : List.of(diff.createOldEntries(), diff.createNewEntries())) {
       for (ComponentSpec consumer : entries.components()) {
         consumer.definition().delayedInputs().stream()

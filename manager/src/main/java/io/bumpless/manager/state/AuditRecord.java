@@ -1,15 +1,20 @@
 package io.bumpless.manager.state;
 
+import io.bumpless.model.Since;
 import io.bumpless.protocol.api.Administration;
 import io.bumpless.protocol.api.ChangeState;
+import io.bumpless.protocol.api.SignalStatus;
 import java.util.List;
 import java.util.stream.Stream;
 
 /**
  * What a backup keeps of the managers' state: the finished changes, which can no longer be
- * reverted, and the administrators' actions.
+ * reverted, the administrators' actions, and the sent values of signals.
  */
-public record AuditRecord(List<Change> changes, List<Administration.Action> actions) {
+public record AuditRecord(
+    List<Change> changes,
+    List<Administration.Action> actions,
+    @Since(4) List<SignalStatus> signalValues) {
   private static final int MAX_PART_BYTES = 2 << 20;
 
   /** What a record tells of a component's failure. It does not tell what a change has edited. */
@@ -35,7 +40,10 @@ public record AuditRecord(List<Change> changes, List<Administration.Action> acti
             .filter(change -> change.state().isFinal())
             .map(Change::withoutDetails)
             .toList(),
-        snapshot.administration().actions());
+        snapshot.administration().actions(),
+        snapshot.signals().statuses().stream()
+            .filter(status -> status.state() != SignalStatus.State.PENDING)
+            .toList());
   }
 
   /** Returns false also if {@code queue} has the applied changes of a later backup. */
@@ -60,8 +68,8 @@ public record AuditRecord(List<Change> changes, List<Administration.Action> acti
   }
 
   /**
-   * Encodes this record in parts that each fit a request and a log entry. A later part has no
-   * actions, and starts with the last change of the one before it.
+   * Encodes this record in parts that each fit a request and a log entry. A later part has only
+   * changes, and starts with the last change of the one before it.
    */
   public List<byte[]> encodeParts() {
     byte[] encoded = VersionedCodec.AUDIT_RECORD.encode(this);
@@ -70,8 +78,8 @@ public record AuditRecord(List<Change> changes, List<Administration.Action> acti
     }
     int middleIndex = changes.size() / 2;
     return Stream.of(
-            new AuditRecord(changes.subList(0, middleIndex + 1), actions),
-            new AuditRecord(changes.subList(middleIndex, changes.size()), List.of()))
+            new AuditRecord(changes.subList(0, middleIndex + 1), actions, signalValues),
+            new AuditRecord(changes.subList(middleIndex, changes.size()), List.of(), List.of()))
         .flatMap(half -> half.encodeParts().stream())
         .toList();
   }

@@ -96,18 +96,15 @@ public final class ChangeOrder {
         || !edits.oldTiming().equals(edits.newTiming())) {
       return ChangeScope.GLOBAL;
     }
-    Set<String> names = edits.collectConnectedNames();
+    Set<String> names = edits.withoutSignalEdits().collectConnectedNames();
     if (names.isEmpty() && resetNames.isEmpty()) {
       names.add(deployment.findFirstName(names));
     }
-    Set<String> replacedNames = new HashSet<>(resetNames);
+    edits.signals().forEach(edit -> names.add(edit.name()));
+    Set<String> replacedNames = edits.collectReplacedProducers();
+    replacedNames.addAll(resetNames);
     replacedNames.addAll(edits.listRateEdits());
     Set<String> delayedProducerNames = new HashSet<>();
-    for (NetworkDiff.ComponentEdit edit : edits.components()) {
-      if (edit.before() == null || edit.after() == null) {
-        replacedNames.add(edit.name());
-      }
-    }
     for (Network entries : List.of(edits.createOldEntries(), edits.createNewEntries())) {
       for (ComponentSpec component : entries.components()) {
 

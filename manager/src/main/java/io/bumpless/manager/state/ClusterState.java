@@ -3,6 +3,7 @@ package io.bumpless.manager.state;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.manager.migration.LogMigration;
+import io.bumpless.manager.signal.SignalLog;
 import io.bumpless.manager.state.LogEntry.Origin;
 import io.bumpless.model.Network;
 import io.bumpless.model.Since;
@@ -47,7 +48,8 @@ public final class ClusterState {
       @Since(3) List<LogEntry.Part> entryParts,
       @Since(3) List<Long> deletedImportIds,
       @Since(4) long maintenanceVersion,
-      @Since(4) long planningVersion) {
+      @Since(4) long planningVersion,
+      @Since(4) SignalLog.Snapshot signals) {
     public static final Snapshot EMPTY =
         new Snapshot(
             DesiredState.EMPTY,
@@ -60,7 +62,8 @@ public final class ClusterState {
             List.of(),
             List.of(),
             0,
-            0);
+            0,
+            SignalLog.Snapshot.EMPTY);
   }
 
   private final ChangeQueue changes;
@@ -69,6 +72,7 @@ public final class ClusterState {
   private final Rollouts rollouts;
   private final EntryParts entryParts;
   private final ImportLog imports;
+  private final SignalLog signals;
   private final Overtaking overtaking;
   private DesiredState desired;
   private long maintenanceVersion;
@@ -91,6 +95,7 @@ public final class ClusterState {
     heldRehearsals = snapshot.heldRehearsals();
     administration = new AdministrationLog(snapshot.administration());
     imports = new ImportLog(administration, snapshot.deletedImportIds());
+    signals = new SignalLog(snapshot.signals());
     overtaking = new Overtaking(changes, administration);
   }
 
@@ -106,7 +111,8 @@ public final class ClusterState {
         entryParts.getAll(),
         imports.getDeletedIds(),
         maintenanceVersion,
-        planningVersion);
+        planningVersion,
+        signals.createSnapshot());
   }
 
   public DesiredState getDesired() {
@@ -134,6 +140,10 @@ public final class ClusterState {
 
   public Rollouts getRollouts() {
     return rollouts;
+  }
+
+  public SignalLog getSignals() {
+    return signals;
   }
 
   public Artifacts getArtifacts() {
@@ -263,7 +273,8 @@ public final class ClusterState {
       case LogEntry.Abort abort -> abort(index, abort);
       case LogEntry.Maintain maintain -> {
         if (maintain.baseVersion()
-            >= (maintain.replacedHostings() == null ? desired.version() : maintenanceVersion)) {
+                >= (maintain.replacedHostings() == null ? desired.version() : maintenanceVersion)
+            && !signals.needsRecordsOf(maintain.cuts())) {
           maintenanceVersion = index;
           desired = desired.withMaintenance(index, maintain);
         }
@@ -307,6 +318,8 @@ public final class ClusterState {
       }
       case LogEntry.SetSafeguard(SafeguardRequest request, Origin origin) ->
           administration.setSafeguard(request, origin);
+      case LogEntry.SendSignal sent -> signals.addValue(sent, desired);
+      case LogEntry.SettleSignals answers -> signals.settleOffers(answers, desired);
       case LogEntry.AddImport addition -> desired = imports.addImport(index, desired, addition);
       case LogEntry.DeleteImport deletion ->
           desired = imports.deleteImport(index, desired, deletion, changes.getUnfinished());
@@ -339,6 +352,7 @@ public final class ClusterState {
     if (changes.isEmpty()) {
       changes.addAll(restored.changes());
       administration.prependActions(restored.actions());
+      signals.restoreStatuses(restored.signalValues());
       administration.addAction(origin, "restored the audit record of a backup", "");
     } else if (canStartRestore() && restored.canExtend(changes)) {
       changes.addAll(restored.changes().subList(1, restored.changes().size()));

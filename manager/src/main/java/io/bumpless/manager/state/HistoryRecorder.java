@@ -101,7 +101,8 @@ final class HistoryRecorder {
               revision.substations(),
               revision.delayedLinks(),
               tick,
-              Long.MAX_VALUE));
+              Long.MAX_VALUE,
+              revision.signals()));
     }
     List<GroupVersion> groups = new ArrayList<>();
     for (GroupVersion version : known) {
@@ -109,7 +110,8 @@ final class HistoryRecorder {
       boolean isUnchanged =
           successor != null
               && successor.substations().equals(version.substations())
-              && successor.delayedLinks().equals(version.delayedLinks());
+              && successor.delayedLinks().equals(version.delayedLinks())
+              && successor.signals().equals(version.signals());
       if (isUnchanged) {
         added.remove(version.groupId());
       }

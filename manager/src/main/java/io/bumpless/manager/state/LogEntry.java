@@ -4,6 +4,7 @@ import io.bumpless.model.Since;
 import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.FormatVersions;
 import io.bumpless.protocol.Membership;
+import io.bumpless.protocol.SignalOffer;
 import io.bumpless.protocol.api.ChangeRequest;
 import io.bumpless.protocol.api.ChangeStatus;
 import io.bumpless.protocol.api.Relocation;
@@ -11,6 +12,7 @@ import io.bumpless.protocol.api.RestoreRequest;
 import io.bumpless.protocol.api.RevertRequest;
 import io.bumpless.protocol.api.RolloutState;
 import io.bumpless.protocol.api.SafeguardRequest;
+import io.bumpless.protocol.api.SignalStatus;
 import io.bumpless.protocol.api.StateImport;
 import io.bumpless.protocol.codec.Removed;
 import java.util.List;
@@ -274,4 +276,20 @@ public sealed interface LogEntry {
   @Since(3)
   record RecordOutage(String changeId, long firstTick, long endTick, boolean isOpen)
       implements LogEntry {}
+
+  /**
+   * Offers a value of a signal for {@code tick}, or for the first one after its earlier values,
+   * unless the log has its id.
+   */
+  @Since(4)
+  record SendSignal(
+      SignalStatus.Submission submission, byte[] payload, long tick, long timeoutTicks)
+      implements LogEntry {}
+
+  /** What became of an offer. If it was missed, the next one may be for {@code retryTick}. */
+  record SignalAnswer(SignalOffer offer, SignalOffer.Outcome outcome, long retryTick) {}
+
+  /** Takes the gateways' answers to those offers of signals that have none yet. */
+  @Since(4)
+  record SettleSignals(List<SignalAnswer> answers) implements LogEntry {}
 }

@@ -1,8 +1,6 @@
 package io.bumpless.manager.state;
 
-import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
-import io.bumpless.model.SubstationSpec;
 import io.bumpless.model.plan.FieldEdit;
 import io.bumpless.model.plan.NetworkDiff;
 import io.bumpless.protocol.api.ChangeRequest;
@@ -12,7 +10,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * Removes the edits that a revert has undone from the requests that it overtook, which must not
@@ -49,7 +46,8 @@ final class OvertakenRequests {
             alteredNames.contains("") ? undone.newTiming() : undone.oldTiming(),
             undone.newTiming(),
             selected.components(),
-            selected.substations());
+            selected.substations(),
+            selected.signals());
     return request.withNetworks(removed.revertIn(base), removed.revertIn(request.network()));
   }
 
@@ -88,9 +86,6 @@ final class OvertakenRequests {
   }
 
   private static Set<String> collectNames(Network entries) {
-    return Stream.concat(
-            entries.substations().stream().map(SubstationSpec::name),
-            entries.components().stream().map(ComponentSpec::name))
-        .collect(Collectors.toSet());
+    return entries.streamNames().collect(Collectors.toSet());
   }
 }

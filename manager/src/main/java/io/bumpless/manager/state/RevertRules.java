@@ -2,9 +2,9 @@ package io.bumpless.manager.state;
 
 import static java.util.Objects.requireNonNull;
 
+import io.bumpless.manager.migration.ResetCounts;
 import io.bumpless.model.Network;
 import io.bumpless.model.plan.NetworkDiff;
-import io.bumpless.model.plan.ResetCounts;
 import io.bumpless.protocol.api.ChangeRequest;
 import java.util.Set;
 import java.util.function.UnaryOperator;

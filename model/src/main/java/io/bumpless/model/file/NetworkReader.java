@@ -5,6 +5,7 @@ import io.bumpless.model.ComponentDefinition.FailedInputPolicy;
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
 import io.bumpless.model.Sha256;
+import io.bumpless.model.SignalSpec;
 import io.bumpless.model.StepRate;
 import io.bumpless.model.SubstationSpec;
 import io.bumpless.model.Timing;
@@ -56,11 +57,16 @@ final class NetworkReader {
     int replicas = root.get("replicas").getInt(1, NetworkLimits.MAX_REPLICAS, DEFAULT_REPLICAS);
     List<Entry> substations = readRequiredList(root, "substations");
     List<Entry> components = readRequiredList(root, "components");
+    List<Entry> signals =
+        documents.stream()
+            .flatMap(document -> document.getRoot().get("signals").getElements().stream())
+            .toList();
     Network network =
         new Network(
             timing,
             substations.stream().map(NetworkReader::readSubstation).toList(),
-            components.stream().map(entry -> readComponent(entry, replicas)).toList());
+            components.stream().map(entry -> readComponent(entry, replicas)).toList(),
+            signals.stream().map(NetworkReader::readSignal).toList());
     if (isValidated) {
       for (NetworkError error : NetworkValidator.findErrors(network)) {
         Entry entry =
@@ -68,6 +74,7 @@ final class NetworkReader {
               case NETWORK -> root;
               case SUBSTATIONS -> substations.get(error.index());
               case COMPONENTS -> components.get(error.index());
+              case SIGNALS -> signals.get(error.index());
             };
         entry.get(error.key()).addErrorIfWellFormed(error.cause());
       }
@@ -82,7 +89,7 @@ final class NetworkReader {
   private static void checkRootKeys(Document document, Document settings) {
     Entry root = document.getRoot();
     root.checkKeys(
-        Stream.concat(SETTING_KEYS.stream(), Stream.of("substations", "components"))
+        Stream.concat(SETTING_KEYS.stream(), Stream.of("substations", "components", "signals"))
             .toArray(String[]::new));
     for (String key : SETTING_KEYS) {
       if (document != settings && root.get(key).isPresent()) {
@@ -120,6 +127,21 @@ final class NetworkReader {
         entry.get("name").getString(),
         entry.get("command_from").getString(),
         group.isPresent() ? group.getString() : null);
+  }
+
+  private static SignalSpec readSignal(Entry entry) {
+    entry.checkKeys("name", "type", "length", "min", "max", "senders");
+    return new SignalSpec(
+        entry.get("name").getString(),
+        entry.get("type").getEnum(SignalSpec.Type.NUMBER),
+        entry.get("length").getInt(1, NetworkLimits.MAX_SIGNAL_LENGTH, 1),
+        readBound(entry.get("min")),
+        readBound(entry.get("max")),
+        entry.get("senders").getStrings());
+  }
+
+  private static @Nullable Double readBound(Entry entry) {
+    return entry.isPresent() ? entry.getDouble(-Double.MAX_VALUE, Double.MAX_VALUE) : null;
   }
 
   private ComponentSpec readComponent(Entry entry, int defaultReplicas) {

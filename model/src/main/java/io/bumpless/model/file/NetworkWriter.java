@@ -3,6 +3,7 @@ package io.bumpless.model.file;
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
+import io.bumpless.model.SignalSpec;
 import io.bumpless.model.StepRate;
 import io.bumpless.model.SubstationSpec;
 import io.bumpless.model.Timing;
@@ -74,6 +75,11 @@ public final class NetworkWriter {
     fields.put(
         "substations",
         network.substations().stream().map(NetworkWriter::convertSubstation).toList());
+    putUnlessDefault(
+        fields,
+        "signals",
+        network.signals().stream().map(NetworkWriter::convertSignal).toList(),
+        List.of());
     fields.put(
         "components", network.components().stream().map(NetworkWriter::convertComponent).toList());
     return fields;
@@ -86,6 +92,17 @@ public final class NetworkWriter {
     if (substation.group() != null) {
       fields.put("group", substation.group());
     }
+    return fields;
+  }
+
+  private static Map<String, Object> convertSignal(SignalSpec signal) {
+    Map<String, Object> fields = new LinkedHashMap<>();
+    fields.put("name", signal.name());
+    fields.put("type", signal.type().name().toLowerCase(Locale.ROOT));
+    putUnlessDefault(fields, "length", signal.length(), 1);
+    fields.compute("min", (_, _) -> signal.min());
+    fields.compute("max", (_, _) -> signal.max());
+    putUnlessDefault(fields, "senders", signal.senders(), List.of());
     return fields;
   }
 

@@ -2,6 +2,7 @@ package io.bumpless.model.plan;
 
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.ComponentSpec;
+import io.bumpless.model.SignalSpec;
 import io.bumpless.model.SubstationSpec;
 import io.bumpless.model.Timing;
 import java.math.BigDecimal;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * The old and new value of one field, as a network file spells them. A value is null where the
  * field or its whole entry is absent.
  *
- * @param name the component or substation; empty for a field of the network itself
+ * @param name the component, substation or signal; empty for a field of the network itself
  * @param field a key of the network file, {@code params.KEY} or {@code semantics_version}
  */
 public record FieldEdit(
@@ -28,7 +30,8 @@ public record FieldEdit(
   public enum Kind {
     NETWORK,
     SUBSTATION,
-    COMPONENT
+    COMPONENT,
+    SIGNAL
   }
 
   /** Returns every field that {@code diff} changes. */
@@ -41,6 +44,11 @@ public record FieldEdit(
       edits.addAll(
           compareFields(
               Kind.SUBSTATION, edit.name(), getFields(edit.before()), getFields(edit.after())));
+    }
+    for (NetworkDiff.SignalEdit edit : diff.signals()) {
+      edits.addAll(
+          compareFields(
+              Kind.SIGNAL, edit.name(), getFields(edit.before()), getFields(edit.after())));
     }
     for (NetworkDiff.ComponentEdit edit : diff.components()) {
       edits.addAll(
@@ -103,6 +111,20 @@ public record FieldEdit(
     if (substation != null) {
       fields.put("command_from", substation.commandFrom());
       fields.compute("group", (_, _) -> substation.group());
+    }
+    return fields;
+  }
+
+  private static Map<String, String> getFields(@Nullable SignalSpec signal) {
+    Map<String, String> fields = new LinkedHashMap<>();
+    if (signal != null) {
+      fields.put("type", signal.type().name().toLowerCase(Locale.ROOT));
+      fields.put("length", Integer.toString(signal.length()));
+      Optional.ofNullable(signal.min())
+          .ifPresent(min -> fields.put("min", SignalSpec.formatNumber(min)));
+      Optional.ofNullable(signal.max())
+          .ifPresent(max -> fields.put("max", SignalSpec.formatNumber(max)));
+      putList(fields, "senders", signal.senders());
     }
     return fields;
   }

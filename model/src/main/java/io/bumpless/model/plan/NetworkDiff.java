@@ -2,6 +2,8 @@ package io.bumpless.model.plan;
 
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
+import io.bumpless.model.SignalSpec;
+import io.bumpless.model.Since;
 import io.bumpless.model.SubstationSpec;
 import io.bumpless.model.Timing;
 import java.util.ArrayList;
@@ -20,7 +22,17 @@ public record NetworkDiff(
     Timing oldTiming,
     Timing newTiming,
     List<ComponentEdit> components,
-    List<SubstationEdit> substations) {
+    List<SubstationEdit> substations,
+    @Since(4) List<SignalEdit> signals) {
+
+  /** Creates a difference without edits of signals. */
+  public NetworkDiff(
+      Timing oldTiming,
+      Timing newTiming,
+      List<ComponentEdit> components,
+      List<SubstationEdit> substations) {
+    this(oldTiming, newTiming, components, substations, List.of());
+  }
 
   /**
    * A component that is added ({@code before} is null), removed ({@code after} is null) or
@@ -44,6 +56,9 @@ public record NetworkDiff(
   public record SubstationEdit(
       String name, @Nullable SubstationSpec before, @Nullable SubstationSpec after) {}
 
+  /** A signal that is added, removed or different. */
+  public record SignalEdit(String name, @Nullable SignalSpec before, @Nullable SignalSpec after) {}
+
   private interface EditFactory<T, E> {
     E create(String name, @Nullable T before, @Nullable T after);
   }
@@ -54,16 +69,23 @@ public record NetworkDiff(
         after.timing(),
         findEdits(before.components(), after.components(), ComponentSpec::name, ComponentEdit::new),
         findEdits(
-            before.substations(), after.substations(), SubstationSpec::name, SubstationEdit::new));
+            before.substations(), after.substations(), SubstationSpec::name, SubstationEdit::new),
+        findEdits(before.signals(), after.signals(), SignalSpec::name, SignalEdit::new));
   }
 
   public boolean isEmpty() {
-    return oldTiming.equals(newTiming) && components.isEmpty() && substations.isEmpty();
+    return oldTiming.equals(newTiming)
+        && components.isEmpty()
+        && substations.isEmpty()
+        && signals.isEmpty();
   }
 
-  /** Returns true if it adds and removes no entry, and changes no input, command or group. */
+  /**
+   * Returns true if it adds and removes no entry, and changes no input, command, group or signal.
+   */
   public boolean keepsEdges() {
     return substations.isEmpty()
+        && signals.isEmpty()
         && components.stream()
             .allMatch(
                 edit ->
@@ -84,17 +106,30 @@ public record NetworkDiff(
         .toList();
   }
 
-  /** Returns true if both edit the timing, or one component or substation. */
+  /** Returns true if both edit the timing, or one entry. */
   public boolean editsSameEntry(NetworkDiff other) {
     return (!oldTiming.equals(newTiming) && !other.oldTiming.equals(other.newTiming))
         || !Collections.disjoint(collectNames(), other.collectNames());
   }
 
-  /** Returns the names of the edited components and substations, as a new set. */
+  /** Returns the names of the edited entries, as a new set. */
   public Set<String> collectNames() {
     Set<String> names = new HashSet<>();
     components.forEach(edit -> names.add(edit.name()));
     substations.forEach(edit -> names.add(edit.name()));
+    signals.forEach(edit -> names.add(edit.name()));
+    return names;
+  }
+
+  /** Returns the components and signals that are added or removed, as a new set. */
+  public Set<String> collectReplacedProducers() {
+    Set<String> names = new HashSet<>();
+    components.stream()
+        .filter(edit -> edit.before() == null || edit.after() == null)
+        .forEach(edit -> names.add(edit.name()));
+    signals.stream()
+        .filter(edit -> edit.before() == null || edit.after() == null)
+        .forEach(edit -> names.add(edit.name()));
     return names;
   }
 
@@ -117,11 +152,16 @@ public record NetworkDiff(
         oldTiming,
         newTiming,
         components.stream().filter(edit -> names.contains(edit.name())).toList(),
-        substations.stream().filter(edit -> names.contains(edit.name())).toList());
+        substations.stream().filter(edit -> names.contains(edit.name())).toList(),
+        signals.stream().filter(edit -> names.contains(edit.name())).toList());
+  }
+
+  public NetworkDiff withoutSignalEdits() {
+    return new NetworkDiff(oldTiming, newTiming, components, substations);
   }
 
   public NetworkDiff withoutTimingEdit() {
-    return new NetworkDiff(newTiming, newTiming, components, substations);
+    return new NetworkDiff(newTiming, newTiming, components, substations, signals);
   }
 
   /**
@@ -132,7 +172,8 @@ public record NetworkDiff(
     return new Network(
         oldTiming,
         substations.stream().flatMap(edit -> Stream.ofNullable(edit.before())).toList(),
-        components.stream().flatMap(edit -> Stream.ofNullable(edit.before())).toList());
+        components.stream().flatMap(edit -> Stream.ofNullable(edit.before())).toList(),
+        signals.stream().flatMap(edit -> Stream.ofNullable(edit.before())).toList());
   }
 
   /** Returns only the edited entries, as they become. */
@@ -140,7 +181,8 @@ public record NetworkDiff(
     return new Network(
         newTiming,
         substations.stream().flatMap(edit -> Stream.ofNullable(edit.after())).toList(),
-        components.stream().flatMap(edit -> Stream.ofNullable(edit.after())).toList());
+        components.stream().flatMap(edit -> Stream.ofNullable(edit.after())).toList(),
+        signals.stream().flatMap(edit -> Stream.ofNullable(edit.after())).toList());
   }
 
   /**
@@ -161,10 +203,18 @@ public record NetworkDiff(
           (_, current) ->
               revertEntry(edit.before(), edit.after(), current, Reversal::revertSubstation));
     }
+    Map<String, SignalSpec> revertedSignals = indexByName(network.signals(), SignalSpec::name);
+    for (SignalEdit edit : signals) {
+      revertedSignals.compute(
+          edit.name(),
+          (_, current) ->
+              revertEntry(edit.before(), edit.after(), current, Reversal::revertSignal));
+    }
     return new Network(
         Reversal.revertTiming(new Reversal<>(oldTiming, newTiming, network.timing())),
         List.copyOf(revertedSubstations.values()),
-        List.copyOf(revertedComponents.values()));
+        List.copyOf(revertedComponents.values()),
+        List.copyOf(revertedSignals.values()));
   }
 
   /** Returns the edits of which {@code later} replaces neither the field nor the whole entry. */
@@ -181,9 +231,7 @@ public record NetworkDiff(
   /** Adds to {@code conflictingNames} each component for which a list would have an input twice. */
   private NetworkDiff removeOverwritten(NetworkDiff later, Set<String> conflictingNames) {
     Set<String> names = collectNames();
-    later.components.stream()
-        .filter(edit -> edit.before() == null || edit.after() == null)
-        .forEach(edit -> names.remove(edit.name()));
+    names.removeAll(later.collectReplacedProducers());
     later.substations.stream()
         .filter(edit -> edit.before() == null || edit.after() == null)
         .forEach(edit -> names.remove(edit.name()));
@@ -220,7 +268,7 @@ public record NetworkDiff(
       }
       edits.add(new ComponentEdit(edit.name(), before, after));
     }
-    return new NetworkDiff(oldTiming, newTiming, edits, substations);
+    return new NetworkDiff(oldTiming, newTiming, edits, substations, signals);
   }
 
   /** Returns the edits whose results remain after {@code later}. */
@@ -241,7 +289,7 @@ public record NetworkDiff(
       ComponentSpec previous = previousByName.getOrDefault(component.name(), component);
       components.add(previous.equals(component) ? previous : component);
     }
-    return new Network(after.timing(), after.substations(), List.copyOf(components));
+    return after.withComponents(List.copyOf(components));
   }
 
   private static @Nullable ComponentSpec revertComponent(

@@ -12,6 +12,7 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -70,6 +71,7 @@ public final class NetworkGraph {
 
   private final Network network;
   private final Structure structure;
+  private final Set<String> signalNames = new HashSet<>();
 
   public NetworkGraph(Network network) {
     this(network, new Structure(network));
@@ -78,6 +80,7 @@ public final class NetworkGraph {
   private NetworkGraph(Network network, Structure structure) {
     this.network = network;
     this.structure = structure;
+    network.signals().forEach(signal -> signalNames.add(signal.name()));
   }
 
   /** Returns the graph of {@code other}. That is quick if only versions or parameters differ. */
@@ -140,7 +143,11 @@ public final class NetworkGraph {
   /** Returns true if {@code name} is one of {@link Network#findHeldNames}. */
   public boolean isHeld(String name) {
     ComponentSpec component = findComponent(name);
-    return component != null && component.hasLongPeriod();
+    return component != null ? component.hasLongPeriod() : isSignal(name);
+  }
+
+  public boolean isSignal(String name) {
+    return signalNames.contains(name);
   }
 
   /** Returns the components that read {@code name} as a delayed input. */

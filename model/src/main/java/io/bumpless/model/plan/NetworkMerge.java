@@ -3,6 +3,7 @@ package io.bumpless.model.plan;
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
+import io.bumpless.model.SignalSpec;
 import io.bumpless.model.StepRate;
 import io.bumpless.model.SubstationSpec;
 import io.bumpless.model.Timing;
@@ -16,6 +17,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,6 +84,13 @@ public final class NetworkMerge {
             NetworkDiff.indexByName(edits.substations(), NetworkDiff.SubstationEdit::name),
             (edit, current) ->
                 mergeEntry(edit.before(), edit.after(), current, NetworkMerge::mergeSubstation));
+    List<SignalSpec> signals =
+        ListDifference.applyEdits(
+            running.signals(),
+            SignalSpec::name,
+            NetworkDiff.indexByName(edits.signals(), NetworkDiff.SignalEdit::name),
+            (edit, current) ->
+                mergeEntry(edit.before(), edit.after(), current, NetworkMerge::mergeSignal));
     Versions<Timing> timing =
         new Versions<>(edits.oldTiming(), edits.newTiming(), running.timing());
     return new Network(
@@ -91,7 +100,8 @@ public final class NetworkMerge {
             timing.mergeField(Timing::inputWaitUs),
             timing.mergeField(Timing::recoveryTimeS)),
         substations,
-        components);
+        components,
+        signals);
   }
 
   /** Returns a conflict for each field, or one for a whole entry that either side removes. */
@@ -107,6 +117,9 @@ public final class NetworkMerge {
                         .filter(entry -> names.contains(entry.name()))
                         .toList(),
                     running.components().stream()
+                        .filter(entry -> names.contains(entry.name()))
+                        .toList(),
+                    running.signals().stream()
                         .filter(entry -> names.contains(entry.name()))
                         .toList())
                 .withCurrentSemantics());
@@ -131,11 +144,15 @@ public final class NetworkMerge {
         }
       }
     }
-    for (NetworkDiff.ComponentEdit addition : edits.components()) {
-      if (addition.before() == null && driftNames.contains(addition.name())) {
-        conflicts.addAll(findOmittedFields(edits, drift, addition.name()));
-      }
-    }
+    Stream.concat(
+            edits.components().stream()
+                .filter(edit -> edit.before() == null)
+                .map(NetworkDiff.ComponentEdit::name),
+            edits.signals().stream()
+                .filter(edit -> edit.before() == null)
+                .map(NetworkDiff.SignalEdit::name))
+        .filter(driftNames::contains)
+        .forEach(name -> conflicts.addAll(findOmittedFields(edits, drift, name)));
     return conflicts;
   }
 
@@ -165,6 +182,9 @@ public final class NetworkMerge {
     diff.substations().stream()
         .filter(edit -> edit.after() == null)
         .forEach(edit -> names.add(edit.name()));
+    diff.signals().stream()
+        .filter(edit -> edit.after() == null)
+        .forEach(edit -> names.add(edit.name()));
     return names;
   }
 
@@ -180,6 +200,16 @@ public final class NetworkMerge {
         spec.edited().name(),
         spec.mergeField(SubstationSpec::commandFrom),
         spec.<@Nullable String>mergeField(SubstationSpec::group));
+  }
+
+  private static SignalSpec mergeSignal(Versions<SignalSpec> spec) {
+    return new SignalSpec(
+        spec.edited().name(),
+        spec.mergeField(SignalSpec::type),
+        spec.mergeField(SignalSpec::length),
+        spec.<@Nullable Double>mergeField(SignalSpec::min),
+        spec.<@Nullable Double>mergeField(SignalSpec::max),
+        spec.mergeField(SignalSpec::senders));
   }
 
   private static ComponentSpec mergeComponent(

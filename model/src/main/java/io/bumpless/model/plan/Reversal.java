@@ -2,6 +2,7 @@ package io.bumpless.model.plan;
 
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.ComponentSpec;
+import io.bumpless.model.SignalSpec;
 import io.bumpless.model.SubstationSpec;
 import io.bumpless.model.Timing;
 import java.util.Arrays;
@@ -48,6 +49,16 @@ record Reversal<T>(T before, T after, T current) {
         spec.current.name(),
         spec.chooseSource(SubstationSpec::commandFrom).commandFrom(),
         spec.chooseSource(SubstationSpec::group).group());
+  }
+
+  static SignalSpec revertSignal(Reversal<SignalSpec> spec) {
+    return new SignalSpec(
+        spec.current.name(),
+        spec.chooseSource(SignalSpec::type).type(),
+        spec.chooseSource(SignalSpec::length).length(),
+        spec.chooseSource(SignalSpec::min).min(),
+        spec.chooseSource(SignalSpec::max).max(),
+        spec.chooseSource(SignalSpec::senders).senders());
   }
 
   static Timing revertTiming(Reversal<Timing> timing) {

@@ -14,7 +14,8 @@ public record NetworkError(Section section, int index, String key, String cause)
   public enum Section {
     NETWORK,
     SUBSTATIONS,
-    COMPONENTS
+    COMPONENTS,
+    SIGNALS
   }
 
   /** Returns the entry and the cause, for an operator. */
@@ -24,6 +25,7 @@ public record NetworkError(Section section, int index, String key, String cause)
           case NETWORK -> "";
           case SUBSTATIONS -> "substations[" + network.substations().get(index).name() + "].";
           case COMPONENTS -> "components[" + network.components().get(index).name() + "].";
+          case SIGNALS -> "signals[" + network.signals().get(index).name() + "].";
         };
     return entry + key + ": " + cause;
   }

@@ -9,6 +9,8 @@ public final class NetworkLimits {
   public static final int MAX_REPLICAS = 9;
   public static final int MAX_SUBSTATIONS = 50_000;
   public static final int MAX_COMPONENTS = 100_000;
+  public static final int MAX_SIGNALS = 100_000;
+  public static final int MAX_SIGNAL_LENGTH = 8_192;
   public static final int MAX_INPUTS = 10_000;
   public static final int MAX_NAME_LENGTH = 200;
   public static final int MAX_ARTIFACT_BYTES = 256 << 20;

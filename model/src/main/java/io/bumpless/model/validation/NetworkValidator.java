@@ -3,6 +3,7 @@ package io.bumpless.model.validation;
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
+import io.bumpless.model.SignalSpec;
 import io.bumpless.model.StepRate;
 import io.bumpless.model.SubstationSpec;
 import io.bumpless.model.Timing;
@@ -32,6 +33,7 @@ public final class NetworkValidator {
 
   private final Network network;
   private final Set<String> substationNames = new HashSet<>();
+  private final Set<String> signalNames = new HashSet<>();
   private final Map<String, Integer> componentIndexes = new HashMap<>();
   private final List<NetworkError> errors = new ArrayList<>();
   private Section section = Section.NETWORK;
@@ -72,6 +74,8 @@ public final class NetworkValidator {
     checkTiming(network.timing());
     checkCount("substations", network.substations().size(), NetworkLimits.MAX_SUBSTATIONS);
     checkCount("components", components.size(), NetworkLimits.MAX_COMPONENTS);
+    checkCount("signals", network.signals().size(), NetworkLimits.MAX_SIGNALS);
+    network.signals().forEach(signal -> signalNames.add(signal.name()));
     for (int i = 0; i < components.size(); i++) {
       componentIndexes.putIfAbsent(components.get(i).name(), i);
     }
@@ -85,6 +89,15 @@ public final class NetworkValidator {
       checkPlacement(components.get(index));
     }
     checkLoops(components);
+    section = Section.SIGNALS;
+    Set<String> usedNames = new HashSet<>(substationNames);
+    for (index = 0; index < network.signals().size(); index++) {
+      SignalSpec signal = network.signals().get(index);
+      if (!usedNames.add(signal.name()) || componentIndexes.containsKey(signal.name())) {
+        addError("name", "duplicate name " + signal.name());
+      }
+      checkSignal(signal);
+    }
   }
 
   private void checkTiming(Timing timing) {
@@ -132,7 +145,11 @@ public final class NetworkValidator {
     checkCount("delayed_inputs", definition.delayedInputs().size(), NetworkLimits.MAX_INPUTS);
     for (String input : definition.inputs()) {
       if (!substationNames.contains(input) && !componentIndexes.containsKey(input)) {
-        addError("inputs", "unknown component or substation " + input);
+        addError(
+            "inputs",
+            signalNames.contains(input)
+                ? input + " is a signal; list it in delayed_inputs"
+                : "unknown component or substation " + input);
       } else if (hasLongPeriod(input)) {
         addError(
             "inputs",
@@ -140,7 +157,11 @@ public final class NetworkValidator {
                 + " is slow (period_ticks is above 1), so no step can wait for it; list it in delayed_inputs instead, which holds its newest output");
       }
     }
-    definition.delayedInputs().forEach(input -> checkComponentExists("delayed_inputs", input));
+    for (String input : definition.delayedInputs()) {
+      if (!signalNames.contains(input) && !componentIndexes.containsKey(input)) {
+        addError("delayed_inputs", "unknown component or signal " + input);
+      }
+    }
     checkDistinct("inputs", definition.inputs());
     checkDistinct("delayed_inputs", definition.delayedInputs());
   }
@@ -176,6 +197,21 @@ public final class NetworkValidator {
   private boolean hasLongPeriod(String name) {
     Integer componentIndex = componentIndexes.get(name);
     return componentIndex != null && network.components().get(componentIndex).hasLongPeriod();
+  }
+
+  private void checkSignal(SignalSpec signal) {
+    checkName("name", signal.name());
+    boolean isEvent = signal.type() == SignalSpec.Type.EVENT;
+    checkRange("length", signal.length(), isEvent ? 1 : NetworkLimits.MAX_SIGNAL_LENGTH);
+    Double min = signal.min();
+    Double max = signal.max();
+    if ((isEvent || signal.type() == SignalSpec.Type.BOOLEAN) && (min != null || max != null)) {
+      addError(min != null ? "min" : "max", "only the types number and integer have a range");
+    }
+    if (min != null && max != null && min > max) {
+      addError("max", "must not be below min");
+    }
+    checkDistinct("senders", signal.senders());
   }
 
   private void checkPlacement(ComponentSpec component) {

@@ -11,6 +11,7 @@ import io.bumpless.protocol.api.RevertRequest;
 import io.bumpless.protocol.api.RolloutRequest;
 import io.bumpless.protocol.api.RolloutState;
 import io.bumpless.protocol.api.SafeguardRequest;
+import io.bumpless.protocol.api.SignalRequest;
 import io.bumpless.protocol.http.ApiLimits;
 import java.io.IOException;
 import java.time.Duration;
@@ -53,6 +54,7 @@ final class OperatorRoutes {
     builder.addQueries();
     builder.addUpdates();
     builder.addRollouts();
+    builder.addSignals();
     return builder.routes;
   }
 
@@ -171,6 +173,27 @@ final class OperatorRoutes {
     addRolloutAction("pause", RolloutState.PAUSED);
     addRolloutAction("resume", RolloutState.RUNNING);
     addRolloutAction("cancel", RolloutState.CANCELLED);
+  }
+
+  private void addSignals() {
+    addQuery("/signals", _ -> service.getSignalService().listSignals());
+    addQuery(
+        "/signal-values",
+        request ->
+            service
+                .getSignalService()
+                .listSentValues(request.findQueryParameter("signal").orElse(null)));
+    addRoute(
+        "POST",
+        "/signals/{name}",
+        Permission.SEND_SIGNAL,
+        request ->
+            service
+                .getSignalService()
+                .sendSignal(
+                    request.user(),
+                    request.getPathParameter(),
+                    request.readJson(SignalRequest.class)));
   }
 
   private CompletableFuture<?> startRollout(Request request) throws IOException {

@@ -8,12 +8,14 @@ enum Permission {
   SUBMIT,
   /** Committing or cancelling a change. */
   DECIDE,
+  SEND_SIGNAL,
   ADMINISTER;
 
   boolean isGrantedTo(Kind kind) {
     return switch (kind) {
       case ADMINISTRATOR -> true;
-      case OPERATOR -> this != ADMINISTER;
+      case OPERATOR -> this == READ || this == SUBMIT || this == DECIDE;
+      case DISPATCHER -> this == READ || this == SEND_SIGNAL;
       case APPROVER -> this == READ || this == DECIDE;
       case VIEWER -> this == READ;
       case MANAGER, GATEWAY, WORKER, SUBSTATION, CONCENTRATOR -> false;

@@ -80,7 +80,7 @@ final class RepackedArtifacts {
                           spec.definition().withArtifact(equal), spec.replicas(), spec.nodes()))
               .orElse(spec));
     }
-    return new Network(network.timing(), network.substations(), components);
+    return network.withComponents(components);
   }
 
   /**

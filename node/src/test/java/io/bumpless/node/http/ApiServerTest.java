@@ -13,6 +13,7 @@ import io.bumpless.protocol.api.RevertRequest;
 import io.bumpless.protocol.api.RolloutRequest;
 import io.bumpless.protocol.api.Safeguard;
 import io.bumpless.protocol.api.SafeguardRequest;
+import io.bumpless.protocol.api.SignalRequest;
 import io.bumpless.protocol.api.SnapshotQuery;
 import io.bumpless.protocol.api.StateImport;
 import io.bumpless.protocol.http.ApiJson;
@@ -52,33 +53,26 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 @Tag("slow")
 class ApiServerTest {
-  private static final String READERS = "viewer operator approver administrator";
+  private static final String READERS = "viewer operator approver dispatcher administrator";
   private static final String EMPTY_SHA256 =
       "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855";
   private static final Network NETWORK = new Network(FakeManager.TIMING, List.of(), List.of());
   private static final Map<String, Object> BODIES =
-      Map.of(
-          "/v1/plans",
-          NETWORK,
-          "/v1/changes",
-          new ChangeRequest("id", NETWORK, null, false, ""),
-          "/v1/previews",
-          new ChangeRequest("id", NETWORK, null, false, ""),
-          "/v1/rollouts",
-          new RolloutRequest(
-              new ChangeRequest("id", NETWORK, null, false, ""), 1000, List.of(), List.of()),
-          "/v1/reverts",
-          new RevertRequest("id", "swap", false, ""),
-          "/v1/state-exports",
-          Map.of("id", 1, "component", "relay"),
-          "/v1/state-imports",
-          new StateImport(1, 1, 1),
-          "/v1/snapshot-queries",
-          new SnapshotQuery(List.of(1), 1),
-          "/v1/restores",
-          new RestoreRequest("id", List.of(), List.of()),
-          "/v1/safeguards",
-          new SafeguardRequest(Safeguard.FREEZE, true, ""));
+      Map.ofEntries(
+          Map.entry("/v1/plans", NETWORK),
+          Map.entry("/v1/signals/limit", SignalRequest.createUnique("1")),
+          Map.entry("/v1/changes", new ChangeRequest("id", NETWORK, null, false, "")),
+          Map.entry("/v1/previews", new ChangeRequest("id", NETWORK, null, false, "")),
+          Map.entry(
+              "/v1/rollouts",
+              new RolloutRequest(
+                  new ChangeRequest("id", NETWORK, null, false, ""), 1000, List.of(), List.of())),
+          Map.entry("/v1/reverts", new RevertRequest("id", "swap", false, "")),
+          Map.entry("/v1/state-exports", Map.of("id", 1, "component", "relay")),
+          Map.entry("/v1/state-imports", new StateImport(1, 1, 1)),
+          Map.entry("/v1/snapshot-queries", new SnapshotQuery(List.of(1), 1)),
+          Map.entry("/v1/restores", new RestoreRequest("id", List.of(), List.of())),
+          Map.entry("/v1/safeguards", new SafeguardRequest(Safeguard.FREEZE, true, "")));
 
   @TempDir private Path temporaryDirectory;
   private ClusterDirectory directory;
@@ -131,6 +125,8 @@ class ApiServerTest {
             "/v1/rollouts",
             "/v1/rollouts/id",
             "/v1/administration",
+            "/v1/signals",
+            "/v1/signal-values",
             "/v1/network-history",
             "/v1/regions/north/components",
             "/v1/nodes/worker-0/safe-to-stop")
@@ -173,6 +169,8 @@ class ApiServerTest {
             "POST /v1/restores",
             "POST /v1/safeguards")
         .forEach(operation -> allowedKinds.put(operation, "administrator"));
+
+    allowedKinds.put("POST /v1/signals/limit", "dispatcher administrator");
 
     List<Route> routes = new ArrayList<>(OperatorRoutes.createRoutes(api.manager.createService()));
     routes.addAll(StateRoutes.createRoutes(api.manager.createService()));

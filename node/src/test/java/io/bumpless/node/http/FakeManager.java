@@ -16,6 +16,7 @@ import io.bumpless.protocol.api.OperatorService;
 import io.bumpless.protocol.api.PhaseLatency;
 import io.bumpless.protocol.api.Problem;
 import io.bumpless.protocol.api.Relocation;
+import io.bumpless.protocol.api.SignalService;
 import io.bumpless.protocol.api.StateService;
 import java.io.ByteArrayInputStream;
 import java.lang.reflect.Proxy;
@@ -62,9 +63,9 @@ final class FakeManager {
     return (OperatorService)
         Proxy.newProxyInstance(
             getClass().getClassLoader(),
-            new Class<?>[] {OperatorService.class, StateService.class},
+            new Class<?>[] {OperatorService.class, StateService.class, SignalService.class},
             (proxy, method, arguments) -> {
-              if (method.getName().equals("getStateService")) {
+              if (method.getName().endsWith("Service")) {
                 return proxy;
               }
               calls.add(

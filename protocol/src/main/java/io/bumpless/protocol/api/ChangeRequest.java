@@ -56,6 +56,9 @@ public record ChangeRequest(
     @Since(4) boolean allowsInputLoss) {
   public static final long MAX_AUTO_REVERT_MS = Duration.ofDays(7).toMillis();
 
+  /** The first format version that encodes signals, and the rates of slow components. */
+  private static final int HELD_NAMES_VERSION = 4;
+
   public ChangeRequest {
     importedStates = Objects.requireNonNullElse(importedStates, Collections.emptySortedMap());
     if (importedStates.containsValue(null)) {
@@ -157,9 +160,7 @@ public record ChangeRequest(
         baseComponents.set(index, spec);
       }
     }
-    return withNetworks(
-        new Network(base.timing(), base.substations(), baseComponents),
-        network.withCurrentSemantics());
+    return withNetworks(base.withComponents(baseComponents), network.withCurrentSemantics());
   }
 
   public ChangeRequest withBaseEpoch(@Nullable Long newBaseEpoch) {
@@ -197,7 +198,10 @@ public record ChangeRequest(
     ChangeRequest content =
         new ChangeRequest("", network, null, false, "", importedStates, false).withBase(base);
     // Fixed versions keep stored hashes valid. Version 1 has every hashed field but the base.
-    return Sha256.computeHex(Codec.of(ChangeRequest.class, base == null ? 1 : 2).encode(content));
+    boolean hasHeldNames =
+        !network.findHeldNames().isEmpty() || (base != null && !base.findHeldNames().isEmpty());
+    int version = hasHeldNames ? HELD_NAMES_VERSION : (base == null ? 1 : 2);
+    return Sha256.computeHex(Codec.of(ChangeRequest.class, version).encode(content));
   }
 
   /** Returns an equivalent request without the entries that equal those of the base. */

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
+import io.bumpless.model.SignalSpec;
+import io.bumpless.model.Since;
 import io.bumpless.model.SubstationSpec;
 import io.bumpless.model.Timing;
 import io.bumpless.protocol.GatewayAssignment;
@@ -48,20 +50,24 @@ public record NetworkHistory(
     }
   }
 
-  /** The substations and delayed links of an input group. */
+  /** The substations, delayed links and signals of an input group. */
   public record GroupVersion(
       int groupId,
       List<String> gateways,
       List<GatewayAssignment.SubstationPlan> substations,
       List<GatewayAssignment.DelayedLink> delayedLinks,
       long firstTick,
-      long endTick) {
+      long endTick,
+      @Since(4) List<GatewayAssignment.SignalPlan> signals) {
+
     GroupVersion withGateways(List<String> hosts) {
-      return new GroupVersion(groupId, hosts, substations, delayedLinks, firstTick, endTick);
+      return new GroupVersion(
+          groupId, hosts, substations, delayedLinks, firstTick, endTick, signals);
     }
 
     public GroupVersion withEndTick(long tick) {
-      return new GroupVersion(groupId, gateways, substations, delayedLinks, firstTick, tick);
+      return new GroupVersion(
+          groupId, gateways, substations, delayedLinks, firstTick, tick, signals);
     }
   }
 
@@ -105,7 +111,10 @@ public record NetworkHistory(
     return names;
   }
 
-  /** Returns every version as one network, which is valid if they all ran at one tick. */
+  /**
+   * Returns every version as one network, which is valid if they all ran at one tick. Of its
+   * signals, only the names are known.
+   */
   public Network toNetwork() {
     Map<Integer, String> namesByStream = new HashMap<>();
     components.forEach(
@@ -125,6 +134,11 @@ public record NetworkHistory(
         substations,
         components.stream()
             .map(version -> new ComponentSpec(version.definition(), 1, List.of()))
+            .toList(),
+        groups.stream()
+            .flatMap(group -> group.signals().stream())
+            .map(signal -> new SignalSpec(signal.name(), SignalSpec.Type.EVENT))
+            .distinct()
             .toList());
   }
 }

@@ -108,4 +108,6 @@ public interface OperatorService {
   CompletableFuture<Administration> getAdministration();
 
   StateService getStateService();
+
+  SignalService getSignalService();
 }

@@ -37,6 +37,8 @@ public final class ApiJson {
           "deletableComponents",
           "failedComponents",
           "group",
+          "max",
+          "min",
           "parts",
           "rate",
           "resetState",
@@ -45,6 +47,8 @@ public final class ApiJson {
           "saveState",
           "recoveryTimeS",
           "semanticsVersion",
+          "signals",
+          "timeoutMs",
           "sourceSha256");
 
   private static final JsonMapper RESPONSE_MAPPER =

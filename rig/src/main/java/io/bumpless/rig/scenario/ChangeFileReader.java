@@ -105,7 +105,8 @@ final class ChangeFileReader {
         new Network(
             network.timing(),
             internAll(network.substations(), substations),
-            internAll(network.components(), components)),
+            internAll(network.components(), components),
+            network.signals()),
         sharedArtifacts);
   }
 

@@ -39,7 +39,12 @@ record BaseEdits(Network base, Network edited) {
             mergeMaps(
                     new Versions<>(base, edited, running).map(BaseEdits::indexComponents),
                     BaseEdits::mergeComponent)
-                .values()));
+                .values()),
+        // The rig sends no signal, so only their names matter.
+        Stream.concat(running.signals().stream(), edited.signals().stream())
+            .filter(signal -> edited.signals().contains(signal) || !base.signals().contains(signal))
+            .distinct()
+            .toList());
   }
 
   /**

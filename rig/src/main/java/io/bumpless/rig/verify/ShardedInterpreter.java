@@ -12,6 +12,7 @@ import io.bumpless.model.Value;
 import io.bumpless.model.plan.Regions;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -74,7 +75,8 @@ final class ShardedInterpreter implements AutoCloseable {
     delayedProducers =
         network.components().stream()
             .flatMap(component -> component.definition().delayedInputs().stream())
-            .collect(Collectors.toSet());
+            .collect(Collectors.toCollection(HashSet::new));
+    network.signals().forEach(signal -> delayedProducers.remove(signal.name()));
   }
 
   void runTick(long tick, Map<String, byte[]> payloads, BiPredicate<String, String> isLinkAbsent) {

@@ -25,6 +25,8 @@ public record Identity(Kind kind, String name) {
     VIEWER,
     OPERATOR,
     APPROVER,
+    /** Sends signals. */
+    DISPATCHER,
     ADMINISTRATOR;
 
     public static Kind fromRole(NodeRole role) {

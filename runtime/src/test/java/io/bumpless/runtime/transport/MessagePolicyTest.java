@@ -31,7 +31,7 @@ import org.junit.jupiter.api.Test;
 class MessagePolicyTest {
   private static final String NODE = "(MANAGER|GATEWAY|WORKER)";
   private static final String CLIENT =
-      "(SUBSTATION|CONCENTRATOR|VIEWER|OPERATOR|APPROVER|ADMINISTRATOR)";
+      "(SUBSTATION|CONCENTRATOR|VIEWER|OPERATOR|APPROVER|DISPATCHER|ADMINISTRATOR)";
   private static final Map<Class<?>, String> ALLOWED_ROUTES =
       Map.ofEntries(
           Map.entry(StreamMessage.class, "(GATEWAY|WORKER)>(GATEWAY|WORKER)"),

@@ -190,6 +190,29 @@ class ProtectionTest {
     }
   }
 
+  @Test
+  void onlyAResetSignalThatWasSentAfterTheTripClearsTheLatch() {
+    TestDefinition definition = TestDefinition.ofBuiltIn("breaker-dispatcher");
+    try (ComponentHarness harness = new ComponentHarness(definition)) {
+      harness.step(TRIPPED);
+      harness.swapTo(definition.setDelayedInputs("reset").setParameter("reset_signal", "reset"));
+      assertThat(decodeLongs(harness.step(NORMAL, null))).as("latched").containsExactly(2);
+      assertThat(harness.getAlarm()).isNull();
+
+      harness.setHeldInput("reset", new byte[0], 0);
+      assertThat(harness.step(null, null)).as("no step").isNull();
+      assertThat(decodeLongs(harness.step(NORMAL, null))).as("reset").containsExactly(0);
+
+      harness.step(TRIPPED, null);
+      assertThat(decodeLongs(harness.step(NORMAL, null))).as("held reset").containsExactly(2);
+      harness.setHeldInput("reset", new byte[0], 2);
+      assertThat(decodeLongs(harness.step(NORMAL, null))).as("delayed reset").containsExactly(2);
+      harness.setHeldInput("reset", new byte[0], 0);
+      harness.step(TRIPPED, null);
+      assertThat(decodeLongs(harness.step(NORMAL, null))).as("reset in a fault").containsExactly(2);
+    }
+  }
+
   /** The breaker opens at reset_count=1. Each of {@code resetCounts} lasts for an absent tick. */
   @ParameterizedTest
   @CsvSource({"0 1, 0", "2 1, 0", "2 0, 0", "1 0, 2", "1 1, 2"})

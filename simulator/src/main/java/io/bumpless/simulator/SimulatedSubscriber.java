@@ -3,9 +3,14 @@ package io.bumpless.simulator;
 import io.bumpless.client.subscription.SubscriptionEvent;
 import io.bumpless.client.subscription.SubscriptionRole;
 import io.bumpless.model.NodeRole;
+import io.bumpless.model.Value;
+import io.bumpless.model.ValueKind;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /** Plays a historian through the production client, and records its events. */
 final class SimulatedSubscriber implements SubscriptionRole.Listener {
@@ -30,6 +35,22 @@ final class SimulatedSubscriber implements SubscriptionRole.Listener {
 
   <T extends SubscriptionEvent> List<T> listEvents(Class<T> type) {
     return events.stream().filter(type::isInstance).map(type::cast).toList();
+  }
+
+  /** Returns a check that each output so far is that of the sequential interpreter. */
+  HistoryChecker.TickCheck createCheck() {
+    Map<Long, List<SubscriptionEvent.Output>> outputsByTick =
+        listEvents(SubscriptionEvent.Output.class).stream()
+            .collect(Collectors.groupingBy(SubscriptionEvent.Output::tick));
+    return (tick, reference) -> {
+      for (SubscriptionEvent.Output output : outputsByTick.getOrDefault(tick, List.of())) {
+        Value expected = reference.getOutput(output.component());
+        if (expected.kind() != (output.hasFailed() ? ValueKind.FAILED : ValueKind.PRESENT)
+            || !Arrays.equals(expected.copyPayload(), output.payload())) {
+          throw new AssertionError("P6: a subscriber got a wrong output: " + output);
+        }
+      }
+    };
   }
 
   @Override

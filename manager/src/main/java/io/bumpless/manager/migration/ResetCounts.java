@@ -1,8 +1,9 @@
-package io.bumpless.model.plan;
+package io.bumpless.manager.migration;
 
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
+import io.bumpless.model.plan.NetworkDiff;
 import java.math.BigDecimal;
 import java.util.Map;
 import java.util.SortedMap;
@@ -10,8 +11,8 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An increase of a {@code breaker-dispatcher}'s {@code reset_count} is an operator's command to
- * release a latched breaker. A revert must not issue it by undoing a decrease.
+ * Networks from before signals release a latched breaker by an increase of a {@code
+ * breaker-dispatcher}'s {@code reset_count}. A revert must not release it by undoing a decrease.
  */
 public final class ResetCounts {
   private static final String TYPE = "breaker-dispatcher";
@@ -23,9 +24,7 @@ public final class ResetCounts {
   public static Network removeIncreases(Network running, Network reverted) {
     Map<String, ComponentSpec> runningByName =
         NetworkDiff.indexByName(running.components(), ComponentSpec::name);
-    return new Network(
-        reverted.timing(),
-        reverted.substations(),
+    return reverted.withComponents(
         reverted.components().stream()
             .map(spec -> removeIncrease(runningByName.get(spec.name()), spec))
             .toList());

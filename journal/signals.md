@@ -1,0 +1,37 @@
+# Signals
+
+In a pilot on the IEEE 118-bus case, a breaker reset in one area waited behind a shadow run in another, and a storm freeze refused it. A set-point and a reset were changes of the network.
+They had to become inputs: sealed exactly once, audited, and applied within 200 ms.
+
+## Who names the tick
+
+| option | why, or why not |
+| --- | --- |
+| The client sends to the gateways, as a substation does | It needs no manager. But a repeated request is recognized only while that client lives, the audit record would be in the seal logs of many groups, and each client language would need the retry rule |
+| Gateways seal a pending value into whichever tick comes next | Members would differ, which costs a second round on the protection path. Consensus would need a record of what was sealed, which survives cuts and changes of members |
+| Gateways seal it as often as they see it, and consumers drop repetitions | Simple, but after a failover nobody knows the tick of its first application, or that it will never be applied |
+| **The managers log an offer for one tick, and the decided record answers it** | An offer is an ordinary input, so sealing has no new rule and the Spin models still describe it. The price is two commits per value, and no signal without a leader |
+
+The invariant is that a stream has one unanswered offer per value, and the next one needs the logged answer. A deposed leader can only repeat an offer, whose tick is decided once.
+
+## The sensor part, not the links
+
+The first plan put signals among the delayed inputs. But a group with a delayed link runs a second consensus instance at every tick, and publishes it only when all its links are decided. With a reset signal on each breaker,
+all protection would have waited for the latest estimator of its group. As a sensor input, a signal costs nothing at the ticks that have none.
+
+## Cases that needed a rule
+
+| case | rule |
+| --- | --- |
+| The answers are lost, and a cut discards the record | The log ignores a cut that passes an unanswered offer. Otherwise "I no longer have that tick" would read as "missed", and the value would be sealed twice |
+| A retry overtakes a newer value | Only a signal's newest value is retried. So values need no queue, and a group without a majority blocks no other group |
+| Two groups seal at different ticks, and a change moves a consumer from one to the other between them | No retry while the streams of the consumers differ from those of the first offer. The sender is told `partly_applied` |
+| A reset is delayed, and the breaker trips again meanwhile | A value's age counts from its first offer, and the dispatcher ignores a reset that is older than its trip |
+| The leader's clock is wrong | It takes the median of the gateways' clocks, carried forward on its monotonic clock |
+| A model sends ten values a second | The audit record drops from the signal with the most records, so a reset's record stays |
+
+A new consumer does not get the last value. Offering it again would be harmless for a set-point, but a latched breaker that is newly wired to an old reset would have to tell it from a new one, and "exactly once" would need an exception.
+
+## `reset_count`
+
+Networks of the releases reset a breaker by increasing a parameter, and a revert must not do that by accident. That rule named a component type in `model`. It is now with the managers' code for earlier formats, and still applies to every revert.

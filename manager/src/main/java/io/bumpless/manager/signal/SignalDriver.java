@@ -1,0 +1,112 @@
+package io.bumpless.manager.signal;
+
+import io.bumpless.manager.LeaderContext;
+import io.bumpless.manager.state.LogEntry;
+import io.bumpless.model.Timing;
+import io.bumpless.model.Topology;
+import io.bumpless.protocol.GatewayAssignment;
+import io.bumpless.protocol.GatewayCommand;
+import io.bumpless.protocol.SignalOffer;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Sends the logged offers of signals to the gateways, and logs their answers. */
+public final class SignalDriver {
+  /** Covers the managers' fsync, and the offer's way to the gateways, within one site. */
+  private static final long BASE_LEAD_US = 25_000;
+
+  /** The commit takes two link delays, and the offer a third. */
+  private static final int LINK_DELAYS_PER_LEAD = 3;
+
+  private static final int MAX_LEAD_DOUBLINGS = 4;
+
+  private final LeaderContext context;
+  private final GatewayTime gatewayTime;
+  private final long leadUs;
+  private final Set<SignalOffer> sentOffers = new HashSet<>();
+  private final Set<SignalOffer> answeredOffers = new HashSet<>();
+  private final List<LogEntry.SignalAnswer> unproposedAnswers = new ArrayList<>();
+
+  public SignalDriver(LeaderContext context) {
+    this.context = context;
+    gatewayTime = new GatewayTime(context.environment().clock());
+    long maxDelayUs =
+        context.topology().links().stream().mapToLong(Topology.Link::delayUs).max().orElse(0);
+    leadUs = BASE_LEAD_US + LINK_DELAYS_PER_LEAD * maxDelayUs;
+  }
+
+  /** Returns the first tick that an offer reaches in time, if it is proposed now. */
+  public long chooseTick() {
+    return chooseTick(leadUs);
+  }
+
+  public void recordClock(String gateway, long unixUs) {
+    gatewayTime.addReading(gateway, unixUs);
+  }
+
+  /** The first answer counts, because all gateways have the same decided record. */
+  public void handleOutcome(SignalOffer offer, SignalOffer.Outcome outcome) {
+    PendingValue value = context.getState().getSignals().findValue(offer);
+    if (value != null && answeredOffers.add(offer)) {
+      int retryCount = value.findAttempt(offer).orElseThrow().retryCount();
+      long retryTick = chooseTick(leadUs << Math.min(retryCount, MAX_LEAD_DOUBLINGS));
+      unproposedAnswers.add(new LogEntry.SignalAnswer(offer, outcome, retryTick));
+    }
+  }
+
+  /** Proposes the answers of this turn as one entry. */
+  public void proposeAnswers() {
+    if (!unproposedAnswers.isEmpty()) {
+      context.propose(new LogEntry.SettleSignals(List.copyOf(unproposedAnswers)));
+      unproposedAnswers.clear();
+    }
+  }
+
+  /** Sends all offers again, in case a message or a proposal was lost. */
+  public void repeatOffers() {
+    sentOffers.clear();
+    answeredOffers.clear();
+    sendNewOffers();
+  }
+
+  public void sendNewOffers() {
+    for (PendingValue value : context.getState().getSignals().getPendingValues()) {
+      Map<String, List<SignalOffer>> offersByGateway = new TreeMap<>();
+      for (PendingValue.Attempt attempt : value.attempts()) {
+        if (sentOffers.add(attempt.offer())) {
+          addOffer(attempt.offer(), offersByGateway);
+        }
+      }
+      offersByGateway.forEach(
+          (gateway, offers) ->
+              context
+                  .environment()
+                  .transport()
+                  .send(gateway, new GatewayCommand.OfferSignal(value.payload(), offers)));
+    }
+  }
+
+  private void addOffer(SignalOffer offer, Map<String, List<SignalOffer>> offersByGateway) {
+    List<String> gateways =
+        SignalRoute.streamGroups(context.getState().getDesired())
+            .filter(group -> group.groupId() == offer.groupId())
+            .map(GatewayAssignment.GroupPlan::gateways)
+            .findFirst()
+            .orElse(List.of());
+    gateways.forEach(
+        gateway -> offersByGateway.computeIfAbsent(gateway, _ -> new ArrayList<>()).add(offer));
+    // A group that was rolled back, or retired by a cut before the tick, does not run it.
+    if (gateways.isEmpty()) {
+      handleOutcome(offer, SignalOffer.Outcome.UNREAD);
+    }
+  }
+
+  private long chooseTick(long delayUs) {
+    Timing timing = context.getState().getDesired().getTiming();
+    return timing.getTickAt(gatewayTime.getUnixUs() + delayUs) + 1;
+  }
+}

@@ -1,0 +1,109 @@
+package io.bumpless.simulator;
+
+import static java.util.Objects.requireNonNull;
+
+import io.bumpless.model.HeldValue;
+import io.bumpless.model.SignalSpec;
+import io.bumpless.model.Value;
+import io.bumpless.model.ValueKind;
+import io.bumpless.model.plan.NetworkGraph;
+import io.bumpless.protocol.api.SignalStatus;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The values of signals, as their senders were told that they were sealed. A probe's output depends
+ * on each value that it holds, so equal commands show that nothing else was applied.
+ */
+final class SignalHistory {
+  private record Slot(String signal, long tick) {}
+
+  private final List<SignalStatus> statuses;
+  private final Map<Slot, SignalStatus> statusesBySlot = new HashMap<>();
+  private final NavigableMap<Long, NetworkGraph> graphsByTick = new TreeMap<>();
+
+  /** Each value is one number, and each substation names its group. */
+  SignalHistory(List<SignalStatus> statuses, List<SimulatedOperator.Activation> activations) {
+    this.statuses = statuses;
+    for (SimulatedOperator.Activation activation : activations) {
+      graphsByTick.put(
+          activation.status().activationTick(), new NetworkGraph(activation.network()));
+    }
+    for (SignalStatus status : statuses) {
+      for (long tick : Set.copyOf(status.ticksByGroup().values())) {
+        if (statusesBySlot.put(new Slot(status.submission().signal(), tick), status) != null) {
+          throw new AssertionError("P4: two values of a signal share a tick: " + status);
+        }
+      }
+    }
+  }
+
+  /** Returns what some group has sealed for {@code signal} into {@code tick}, or null. */
+  byte @Nullable [] findSealedPayload(String signal, long tick) {
+    SignalStatus status = statusesBySlot.get(new Slot(signal, tick));
+    if (status == null) {
+      return null;
+    }
+    byte[] payload =
+        new SignalSpec(signal, SignalSpec.Type.NUMBER).encodeValue(status.submission().value());
+    Value value = new Value();
+    value.wrap(ValueKind.PRESENT, payload, 0, payload.length);
+    return HeldValue.encode(status.originTick(), value);
+  }
+
+  /** Returns true if only other groups than that of {@code consumer} have sealed a value. */
+  boolean isSealedElsewhere(String signal, String consumer, long tick) {
+    SignalStatus status = statusesBySlot.get(new Slot(signal, tick));
+    return status != null && !reachesConsumer(status, consumer, tick);
+  }
+
+  /** Checks that no consumer gets a value twice, and that all get an applied one. */
+  void checkDeliveries() {
+    for (SignalStatus status : statuses) {
+      SortedSet<Long> ticks = new TreeSet<>(status.ticksByGroup().values());
+      Set<String> reached = new HashSet<>();
+      for (long tick : ticks) {
+        for (String consumer : listConsumers(status, tick)) {
+          if (reachesConsumer(status, consumer, tick) && !reached.add(consumer)) {
+            throw new AssertionError("P4: " + consumer + " gets a value twice: " + status);
+          }
+        }
+      }
+      if (status.state() == SignalStatus.State.APPLIED) {
+        Set<String> expected = new HashSet<>(listConsumers(status, status.originTick()));
+        expected.retainAll(listConsumers(status, ticks.getLast()));
+        if (!reached.containsAll(expected)) {
+          throw new AssertionError("P4: only " + reached + " get an applied value: " + status);
+        }
+      }
+    }
+  }
+
+  private boolean reachesConsumer(SignalStatus status, String consumer, long tick) {
+    NetworkGraph graph = getGraph(tick);
+    String source = consumer;
+    while (graph.findSubstation(source) == null) {
+      source = graph.getInputs(source).getFirst();
+    }
+    String group = requireNonNull(graph.findSubstation(source)).group();
+    return Objects.equals(status.ticksByGroup().get(requireNonNull(group)), tick);
+  }
+
+  private List<String> listConsumers(SignalStatus status, long tick) {
+    return getGraph(tick).getDelayedConsumers(status.submission().signal());
+  }
+
+  private NetworkGraph getGraph(long tick) {
+    return Objects.requireNonNullElse(graphsByTick.floorEntry(tick), graphsByTick.firstEntry())
+        .getValue();
+  }
+}
