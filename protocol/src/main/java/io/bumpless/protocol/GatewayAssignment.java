@@ -40,7 +40,11 @@ public record GatewayAssignment(
    *
    * @param endTick the activation tick of its removal, or 0 if it was rolled back
    */
-  public record EndedGroup(int groupId, List<String> gateways, long endTick) {}
+  public record EndedGroup(int groupId, List<String> gateways, long endTick) {
+    public boolean hasHistory() {
+      return endTick > 0;
+    }
+  }
 
   /** Where clients and other groups find a group. It lists prepared substations too. */
   public record GroupLocation(int groupId, List<String> gateways, List<String> substations) {}

@@ -2,6 +2,7 @@ package io.bumpless.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bumpless.client.substation.CycleResult;
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
 import io.bumpless.model.NodeRole;
@@ -13,6 +14,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The managers change the members of input groups while cycles run. Gateway i is in zone i % 3. */
 class GatewayMembershipTest {
@@ -74,6 +77,36 @@ class GatewayMembershipTest {
 
     // The check of the history reads the absent links of all ticks from the gateways.
     assertNoMiss(fixture);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void historyOfARemovedGroupOutlivesItsGateways(boolean isDrained) {
+    Topology topology = SimulatedCluster.createTopology(9, 3, 3, 0);
+    FaultFixture fixture = new FaultFixture(1, topology, SimulatedCluster.MANAGER_SETTINGS);
+    ComponentSpec kept = Probes.createProbe("a-relay", 1, "a");
+    fixture.applyNetwork(Probes.createNetwork(kept, Probes.createProbe("b-relay", 1, "b")));
+    fixture.runSeconds(2);
+    fixture.applyNetwork(Probes.createNetwork(kept));
+    fixture.runSeconds(8);
+    CycleResult removedCycle =
+        fixture.testbed.feed.getResults().values().stream()
+            .filter(result -> result.substation().equals("b") && result.command() != null)
+            .findFirst()
+            .orElseThrow();
+
+    for (String gateway : fixture.testbed.getNames(NodeRole.GATEWAY).subList(0, 6)) {
+      if (isDrained) {
+        setDrained(fixture, gateway, true);
+        waitUntilUnused(fixture, gateway);
+      }
+      fixture.simulation.getNode(gateway).crash();
+      fixture.runSeconds(isDrained ? 0 : 20);
+      setDrained(fixture, gateway, true);
+      fixture.runSeconds(5);
+    }
+
+    assertThat(new ResultLogCheck(fixture.testbed).readRecords(removedCycle)).hasSize(3);
   }
 
   @Test

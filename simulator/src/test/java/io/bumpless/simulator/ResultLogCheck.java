@@ -14,6 +14,7 @@ import io.bumpless.runtime.simulation.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Compares what the client has received with the result log of every gateway. */
@@ -40,7 +41,10 @@ final class ResultLogCheck implements Role {
     assertThat(results).isNotEmpty();
     for (CycleResult result : results) {
       List<byte[]> logged = readRecords(result);
-      assertThat(logged).as("the records of %s", result).containsOnly(logged.getFirst());
+      assertThat(logged)
+          .as("the records of %s", result)
+          .hasSameSizeAs(testbed.getNames(NodeRole.GATEWAY))
+          .containsOnly(logged.getFirst());
       if (result.command() != null) {
         assertThat(logged.getFirst())
             .as("the record of %s", result)
@@ -49,7 +53,8 @@ final class ResultLogCheck implements Role {
     }
   }
 
-  private List<byte[]> readRecords(CycleResult result) {
+  /** Returns the record of each gateway that has one. */
+  List<byte[]> readRecords(CycleResult result) {
     List<String> gateways = testbed.getNames(NodeRole.GATEWAY);
     var request = new SubstationRequest.Explain(result.substation(), result.tick());
     records.clear();
@@ -60,7 +65,6 @@ final class ResultLogCheck implements Role {
                     requireNonNull(transport).send(gateway, Transport.TrafficClass.BULK, request)));
     // This interval also keeps the requests within the rate limit.
     testbed.simulation.runFor(Duration.ofMillis(50));
-    assertThat(records).hasSameSizeAs(gateways);
     return List.copyOf(records);
   }
 
@@ -69,7 +73,8 @@ final class ResultLogCheck implements Role {
 
   @Override
   public void handleMessage(String sender, Message message) {
-    records.add(requireNonNull(((SubstationReply.Explanation) message).cycle()).record());
+    Optional.ofNullable(((SubstationReply.Explanation) message).cycle())
+        .ifPresent(cycle -> records.add(cycle.record()));
   }
 
   @Override

@@ -40,7 +40,7 @@ record EndedGroupHealth(
   private Map<String, String> listDeficits(Predicate<List<String>> isSelectedGroup) {
     Set<String> gateways = new TreeSet<>();
     endedGroups.stream()
-        .filter(group -> group.endTick() > 0)
+        .filter(GatewayAssignment.EndedGroup::hasHistory)
         .map(GatewayAssignment.EndedGroup::gateways)
         .filter(isSelectedGroup)
         .forEach(gateways::addAll);

@@ -6,6 +6,7 @@ import io.bumpless.manager.relocation.RelocationDriver;
 import io.bumpless.manager.relocation.SlowNodeDetector;
 import io.bumpless.manager.state.DesiredState;
 import io.bumpless.manager.state.LogEntry;
+import java.util.ArrayList;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,8 +41,12 @@ public final class MembershipDriver {
             detector, context.traces().getDelays(), observation, desired.getTiming().deadlineUs());
     var states = availability.updateStates(context.topology(), observation, slowGateways, nowNs);
     List<LogEntry.MemberEdit> edits =
-        new MembershipPlanner(context.topology(), desired, observation, states)
-            .planEdits(RelocationDriver.isPermitted(context) ? slowGateways : SlowGateways.NONE);
+        new ArrayList<>(
+            new MembershipPlanner(context.topology(), desired, observation, states)
+                .planEdits(
+                    RelocationDriver.isPermitted(context) ? slowGateways : SlowGateways.NONE));
+    edits.addAll(
+        new EndedGroupPlanner(context.topology(), desired, observation, states).planEdits());
     for (LogEntry.MemberEdit edit : edits) {
       LOGGER.info(
           "{} the change of groupId={} to {}",

@@ -7,8 +7,10 @@ import io.bumpless.manager.health.RecentMisses;
 import io.bumpless.manager.health.RegionHealth;
 import io.bumpless.manager.health.ReportTotals;
 import io.bumpless.manager.state.Deployment;
+import io.bumpless.manager.state.DesiredState;
 import io.bumpless.manager.state.Region;
 import io.bumpless.model.Topology;
+import io.bumpless.protocol.GatewayAssignment.EndedGroup;
 import io.bumpless.protocol.GatewayReport;
 import io.bumpless.protocol.api.ApiException;
 import io.bumpless.protocol.api.ClusterStatus;
@@ -64,6 +66,13 @@ final class StatusViews {
             deployment.components().values().stream()
                 .flatMap(component -> component.hosting().hosts().stream()),
             deployment.groups().values().stream().flatMap(group -> group.gateways().stream()))
+        .forEach(node -> replicaCounts.merge(node, 1, Integer::sum));
+    // A drained gateway is empty only once it has passed on the history of removed groups too.
+    DesiredState desired = context.getState().getDesired();
+    desired.endedGroups().stream()
+        .filter(EndedGroup::hasHistory)
+        .flatMap(group -> group.gateways().stream())
+        .filter(desired.drainedNodes()::contains)
         .forEach(node -> replicaCounts.merge(node, 1, Integer::sum));
     List<Problem> problems = new ArrayList<>(health.listNodeProblems());
     List<ClusterStatus.Region> regions = new ArrayList<>();

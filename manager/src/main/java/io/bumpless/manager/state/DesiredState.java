@@ -133,6 +133,24 @@ public record DesiredState(
         savedStates);
   }
 
+  DesiredState withEndedGroupHosts(long index, int groupId, List<String> gateways) {
+    List<EndedGroup> ended = new ArrayList<>(endedGroups);
+    ended.replaceAll(
+        group ->
+            group.groupId() == groupId
+                ? new EndedGroup(groupId, gateways, group.endTick())
+                : group);
+    return new DesiredState(
+        index,
+        deployment,
+        transitions,
+        lastEpoch,
+        nextId,
+        List.copyOf(ended),
+        drainedNodes,
+        savedStates);
+  }
+
   DesiredState withMaintenance(long index, LogEntry.Maintain maintain) {
     Map<Integer, Hosting> replaced = maintain.replacedHostings();
     Map<Integer, Hosting> hostings =

@@ -12,7 +12,10 @@ import java.util.stream.Stream;
 final class GroupMembers {
   private GroupMembers() {}
 
-  /** Ignores each edit that was planned for other members than the group's. */
+  /**
+   * Ignores each edit that was planned for other members than the group's. The target of a removed
+   * group, which has version 0, lists all its hosts.
+   */
   static DesiredState applyEdits(
       long index,
       DesiredState desired,
@@ -22,6 +25,9 @@ final class GroupMembers {
     List<String> descriptions = new ArrayList<>();
     boolean hasChanged = false;
     for (LogEntry.MemberEdit edit : entry.edits()) {
+      if (edit.target().version() == 0) {
+        desired = desired.withEndedGroupHosts(index, edit.groupId(), edit.target().gateways());
+      }
       GroupPlan group = groups.get(edit.groupId());
       if (group != null && isApplicable(edit, group)) {
         Membership target = edit.target();
