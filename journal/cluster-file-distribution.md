@@ -25,8 +25,11 @@ The first `node remove` stopped all later changes. The drained worker had no rep
 The leader then saw a node in use that its file lacked, took its file for outdated, and waited. Listing the removed names was not enough either: repair needs the zone of a host that it replaces, and crashed without it.
 The file now keeps the entries of removed nodes, and the leader treats them as lost.
 
+A model that replaced every machine of a loaded cluster missed no cycle, but found two losses. Removing gateways one by one deleted the history of removed groups, because only running groups moved (bug 551); `EndedGroupPlanner` now moves
+those too, and a drained gateway counts them as its work. And a client that restarted after all three of its gateways were replaced knew no address, because it kept the newer file only in memory (bug 552).
+
 ## Open
 
-- The Python client does not take part.
+- The Python client does not take part, and `safe-to-stop` does not know which gateways a client reaches.
 - Two copies of the authority's directory can each sign another file with the same revision. Nothing detects that.
 - Nothing was measured on many machines.

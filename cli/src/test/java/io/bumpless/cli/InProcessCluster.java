@@ -16,6 +16,7 @@ import io.bumpless.node.Node;
 import io.bumpless.node.launch.ClusterSize;
 import io.bumpless.node.launch.LocalCluster;
 import io.bumpless.runtime.cluster.ClusterDirectory;
+import io.bumpless.runtime.cluster.Member;
 import io.bumpless.runtime.host.SystemClock;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -41,7 +42,7 @@ public final class InProcessCluster implements AutoCloseable {
   private final Map<String, Node> nodes = new TreeMap<>();
   private final List<CycleResult> acceptedCycles = new CopyOnWriteArrayList<>();
   private final Timing timing;
-  private final SubstationClient client;
+  private SubstationClient client;
   private final SystemClock clock = new SystemClock();
 
   public InProcessCluster(Path path, ClusterSize size) throws IOException {
@@ -61,11 +62,24 @@ public final class InProcessCluster implements AutoCloseable {
     for (String name : size.getNames()) {
       nodes.put(name, Node.start(directory, name, directory.getDataDirectory(name)));
     }
-    client =
+    client = connectClient();
+  }
+
+  public void restartClient() throws IOException {
+    client.close();
+    client = connectClient();
+  }
+
+  private SubstationClient connectClient() throws IOException {
+    SubstationClient connected =
         SubstationClient.connect(
             directory.readCluster(),
             directory.readCredential(ClusterDirectory.CONCENTRATOR),
-            new SubstationOptions(size.getNames(NodeRole.GATEWAY), timing),
+            new SubstationOptions(
+                directory.readCluster().getMembers(NodeRole.GATEWAY).stream()
+                    .map(Member::name)
+                    .toList(),
+                timing),
             new SubstationListener() {
               @Override
               public void handleResult(CycleResult result) {
@@ -74,7 +88,8 @@ public final class InProcessCluster implements AutoCloseable {
                 }
               }
             });
-    client.followClusterFile(directory.getClusterFile());
+    connected.followClusterFile(directory.getClusterFile());
+    return connected;
   }
 
   public static ClusterDirectory createDirectory(Path path, ClusterSize size) throws IOException {

@@ -7,7 +7,9 @@ import io.bumpless.node.launch.LocalCluster;
 import io.bumpless.runtime.cluster.Member;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -22,9 +24,15 @@ final class NodeStopCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    List<String> knownNames = clusterOptions.readMembers(names).stream().map(Member::name).toList();
+    Set<String> removedNames =
+        clusterOptions.openDirectory().readCluster().removedMembers().stream()
+            .map(Member::name)
+            .collect(Collectors.toSet());
+    // Throws for an unknown name.
+    clusterOptions.readMembers(
+        names.stream().filter(name -> !removedNames.contains(name)).toList());
     List<String> stopped =
-        new LocalCluster(clusterOptions.openDirectory().path()).stopNodes(knownNames::contains);
+        new LocalCluster(clusterOptions.openDirectory().path()).stopNodes(names::contains);
     output.printResult(
         new ClusterStopCommand.Result(stopped), () -> "Stopped " + stopped.size() + " nodes.");
     return ExitCode.SUCCESS;

@@ -120,6 +120,8 @@ class ClusterFileDistributionTest {
     cluster.stopNode("gateway-2");
 
     assertThat(cluster.runCycles(3, "north")).anyMatch(cycle -> cycle.command() != null);
+    cluster.restartClient();
+    assertThat(cluster.runCycles(3, "north")).anyMatch(cycle -> cycle.command() != null);
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.bumpless.client.substation;
 
 import io.bumpless.client.substation.Substation.Group;
 import io.bumpless.client.substation.Substation.Route;
+import io.bumpless.model.NodeRole;
 import io.bumpless.protocol.GatewayAssignment.GroupLocation;
 import io.bumpless.protocol.SubstationReply;
 import io.bumpless.protocol.SubstationRequest;
@@ -130,6 +131,7 @@ final class RouteTable {
   void sendHeartbeats() {
     substations.values().forEach(Substation::startNextSecond);
     substations.values().forEach(Substation::repeatAlarm);
+    seeds.replaceRemovedGateways(environment.transport().getNodeNames(NodeRole.GATEWAY));
     seeds.updateSelection(
         substations.isEmpty()
             || substations.values().stream().anyMatch(substation -> substation.route == null));

@@ -1,6 +1,7 @@
 package io.bumpless.client.substation;
 
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -10,7 +11,7 @@ import java.util.stream.IntStream;
 final class SeedGateways {
   private static final int MAX_SELECTED_COUNT = 3;
 
-  private final List<String> gateways;
+  private List<String> gateways;
   private int firstIndex;
   private boolean hasAnswer;
   private List<String> selected;
@@ -24,6 +25,13 @@ final class SeedGateways {
 
   List<String> getSelected() {
     return selected;
+  }
+
+  /** Takes all of {@code clusterGateways} once the cluster has removed a configured gateway. */
+  void replaceRemovedGateways(List<String> clusterGateways) {
+    if (!clusterGateways.isEmpty() && !Set.copyOf(clusterGateways).containsAll(gateways)) {
+      gateways = clusterGateways;
+    }
   }
 
   /** Records a reply from any gateway. */

@@ -27,6 +27,19 @@ class SeedGatewaysTest {
   }
 
   @Test
+  void asksOtherGatewaysOnlyOnceAConfiguredOneIsRemoved() {
+    var configured = new SeedGateways(List.of("old"), 0);
+
+    configured.replaceRemovedGateways(List.of("new", "old"));
+    configured.updateSelection(true);
+    assertThat(configured.getSelected()).containsExactly("old");
+
+    configured.replaceRemovedGateways(List.of("new"));
+    configured.updateSelection(true);
+    assertThat(configured.getSelected()).containsExactly("new");
+  }
+
+  @Test
   void selectsNoneOnlyWhileAllSubstationsAreLocatedAndAGatewayAnswers() {
     List<String> initial = seeds.getSelected();
 

@@ -44,7 +44,7 @@ public final class ClusterFileStore {
    * Reads the files, and logs those that are unusable.
    *
    * @param initial what the process would start with otherwise
-   * @param copyDirectory keeps the files from peers across a restart; null for a client
+   * @param copyDirectory keeps the files from peers across a restart, or is null
    */
   public ClusterFileStore(
       Cluster initial, Path clusterFile, Credential credential, @Nullable Path copyDirectory) {
@@ -170,10 +170,17 @@ public final class ClusterFileStore {
     listener.accept(newCluster);
   }
 
-  private static void writeCopy(@Nullable Path directory, String name, String text)
-      throws IOException {
-    if (directory != null) {
-      DurableFiles.writeFile(directory.resolve(name), text.getBytes(StandardCharsets.UTF_8));
+  /** A client may run on a read-only file system, and needs the addresses all the same. */
+  private void writeCopy(@Nullable Path directory, String name, String text) throws IOException {
+    try {
+      if (directory != null) {
+        DurableFiles.writeFile(directory.resolve(name), text.getBytes(StandardCharsets.UTF_8));
+      }
+    } catch (IOException e) {
+      if (credential.identity().kind().isNode()) {
+        throw e;
+      }
+      LOGGER.warn("The newer {} will be lost at a restart: {}", name, e.toString());
     }
   }
 

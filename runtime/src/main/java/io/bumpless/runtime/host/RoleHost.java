@@ -116,9 +116,12 @@ public final class RoleHost implements Executor, AutoCloseable {
     return environment;
   }
 
-  /** Like {@link #followCluster}, for a process that stores nothing. */
+  /** Like {@link #followCluster}, for a client, which keeps newer files beside {@code file}. */
   public void followClusterFile(Path file) {
-    followCluster(new ClusterFileStore(initialCluster, file, credential, null), _ -> {});
+    var store =
+        new ClusterFileStore(initialCluster, file, credential, file.resolveSibling("received"));
+    transport.updateCluster(store.getCluster());
+    followCluster(store, _ -> {});
   }
 
   /**
