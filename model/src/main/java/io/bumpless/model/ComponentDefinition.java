@@ -79,6 +79,22 @@ public record ComponentDefinition(
     return Math.ceilDiv(wcetUs, rate.periodTicks());
   }
 
+  public ComponentDefinition withWcet(long newWcetUs) {
+    return new ComponentDefinition(
+        name,
+        type,
+        artifactSha256,
+        version,
+        inputs,
+        delayedInputs,
+        newWcetUs,
+        params,
+        onFailedInput,
+        stepWhenAbsent,
+        semanticsVersion,
+        rate);
+  }
+
   public ComponentDefinition withRate(StepRate newRate) {
     return new ComponentDefinition(
         name,

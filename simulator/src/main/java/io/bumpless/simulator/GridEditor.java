@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
+import io.bumpless.model.StepRate;
 import io.bumpless.model.SubstationSpec;
 import io.bumpless.model.Timing;
 import io.bumpless.model.plan.NetworkDiff;
@@ -14,6 +15,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
@@ -24,10 +26,11 @@ import java.util.stream.IntStream;
  * independent of each other, although each is upstream or downstream of most others.
  */
 final class GridEditor {
+  private static final String SLOW_PREFIX = "slow-";
   private static final int AREA_COUNT = 3;
   private static final int SUBSTATIONS_PER_AREA = 2;
-  private static final int MIN_COMPONENT_COUNT = 20;
-  private static final int MAX_COMPONENT_COUNT = 30;
+  private static final int MIN_COMPONENT_COUNT = 23;
+  private static final int MAX_COMPONENT_COUNT = 33;
   private static final List<Integer> STATE_SIZES_BYTES = List.of(0, 8, 64, 4096, 4096, 65_536);
 
   private final RandomGenerator random;
@@ -41,7 +44,10 @@ final class GridEditor {
     placement = new RandomPlacement(random, workers, minReplicas);
   }
 
-  /** A wide-area component reads the estimator of each area, and feeds each area. */
+  /**
+   * A wide-area component reads the estimator of each area, and feeds each area. A slow component
+   * of each area feeds the next one.
+   */
   Network createGrid(Timing timing) {
     List<String> estimators =
         IntStream.range(0, AREA_COUNT).mapToObj(area -> "estimator-" + area).toList();
@@ -58,7 +64,11 @@ final class GridEditor {
       }
       String estimator = addComponent(estimators.get(area), filters);
       setInputs(estimator, filters, List.of(estimators.get((area + 1) % AREA_COUNT)));
-      addComponent("area-" + area, List.of(estimator, "wide-area"));
+      String slow = addComponent(SLOW_PREFIX + area, List.of(estimator));
+      changeRate(slow, timing);
+      String next = SLOW_PREFIX + (area + 1) % AREA_COUNT;
+      List<String> inputs = List.of(estimator, "wide-area");
+      setInputs(addComponent("area-" + area, inputs), inputs, List.of(next));
     }
     return buildNetwork(timing);
   }
@@ -68,7 +78,7 @@ final class GridEditor {
     while (true) {
       loadNetwork(current);
       boolean canGrow = components.size() < MAX_COMPONENT_COUNT;
-      switch (random.nextInt(16)) {
+      switch (random.nextInt(18)) {
         case 0, 1 ->
             components.computeIfPresent(
                 chooseComponent(), (_, old) -> placement.placeComponent(old.definition()));
@@ -90,6 +100,10 @@ final class GridEditor {
           }
         }
         case 9 -> removeOrRedirectSubstation(chooseElement(substations.keySet()));
+        case 10, 11 ->
+            Optional.of(SLOW_PREFIX + random.nextInt(AREA_COUNT))
+                .filter(components::containsKey)
+                .ifPresent(name -> changeRate(name, current.timing()));
         default -> upgradeComponent(chooseComponent(), Map.of());
       }
       Network edited = buildNetwork(current.timing());
@@ -138,7 +152,15 @@ final class GridEditor {
     ComponentDefinition old = getDefinition(name);
     SortedMap<String, String> params = new TreeMap<>(old.params());
     params.putAll(addedParams);
-    setDefinition(createVersion(name, old.inputs(), old.delayedInputs(), params));
+    setDefinition(
+        createVersion(name, old.inputs(), old.delayedInputs(), params)
+            .withRate(old.rate())
+            .withWcet(old.wcetUs()));
+  }
+
+  private void changeRate(String name, Timing timing) {
+    StepRate rate = RandomRates.chooseRate(random, timing, 0.8);
+    setDefinition(RandomRates.applyRate(getDefinition(name), rate, timing));
   }
 
   private void insertStage(String consumer) {

@@ -40,9 +40,7 @@ final class NetworkGenerator {
   private static final int MAX_SIGNALS = 2;
   private static final String SIGNAL_PREFIX = "v";
   private static final int MAX_EDIT_ATTEMPTS = 4;
-  private static final int MAX_PERIOD_TICKS = 60;
-  private static final int WCET_US = 10;
-  private static final int MIN_LATENCY_US = 40_000;
+  static final int WCET_US = 10;
 
   private final double crossGroupProbability;
   private final RandomGenerator random;
@@ -127,46 +125,18 @@ final class NetworkGenerator {
       if (awaitedNames.contains(component.name()) || slowProbability == 0) {
         rate = StepRate.EVERY_TICK;
       } else {
-        rate = old == null || random.nextInt(3) == 0 ? chooseRate(timing) : old.definition().rate();
+        rate =
+            old == null || random.nextInt(3) == 0
+                ? RandomRates.chooseRate(random, timing, slowProbability)
+                : old.definition().rate();
       }
       rated.add(
           new ComponentSpec(
-              withRate(component.definition(), rate, timing),
+              RandomRates.applyRate(component.definition(), rate, timing),
               component.replicas(),
               component.nodes()));
     }
     return rated;
-  }
-
-  private StepRate chooseRate(Timing timing) {
-    if (random.nextDouble() >= slowProbability) {
-      return StepRate.EVERY_TICK;
-    }
-    int minLatencyTicks = (int) timing.countTicks(MIN_LATENCY_US);
-    int periodTicks =
-        minLatencyTicks + 1 + random.nextInt(random.nextBoolean() ? 4 : MAX_PERIOD_TICKS);
-    return new StepRate(
-        periodTicks, random.nextInt(periodTicks), random.nextInt(minLatencyTicks, periodTicks + 1));
-  }
-
-  /** A slow step takes so little of its latency that admission passes, but up to several ticks. */
-  private static ComponentDefinition withRate(
-      ComponentDefinition definition, StepRate rate, Timing timing) {
-    long spareUs =
-        rate.hasLongPeriod() ? timing.getStartUs(rate.latencyTicks()) - MIN_LATENCY_US : 0;
-    return new ComponentDefinition(
-        definition.name(),
-        definition.type(),
-        null,
-        definition.version(),
-        definition.inputs(),
-        definition.delayedInputs(),
-        WCET_US + spareUs / 10,
-        definition.params(),
-        FailedInputPolicy.FAIL,
-        false,
-        definition.semanticsVersion(),
-        rate);
   }
 
   /** Returns {@code current} with random edits of one group's entries. It is usually valid. */
