@@ -5,6 +5,7 @@ import io.bumpless.model.Timing;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -203,6 +204,22 @@ public record GatewayAssignment(
       return new GroupRevision(newEpoch, timing, substations, delayedLinks, signals);
     }
 
+    /** Returns this revision with the result of {@code mapper} as the rates of each link. */
+    public GroupRevision mapRates(UnaryOperator<RateHistory> mapper) {
+      for (DelayedLink changed : delayedLinks) {
+        if (!mapper.apply(changed.rates()).equals(changed.rates())) {
+          return new GroupRevision(
+              epoch,
+              timing,
+              substations,
+              delayedLinks.stream()
+                  .map(link -> link.withRates(mapper.apply(link.rates())))
+                  .toList());
+        }
+      }
+      return this;
+    }
+
     /** Returns true if {@code other} differs at most in its epoch. */
     public boolean hasSameContent(GroupRevision other) {
       return Objects.equals(timing, other.timing)
@@ -260,10 +277,8 @@ public record GatewayAssignment(
       this(producer, producerStreamId, sealedStreamId, consumers, RateHistory.EMPTY);
     }
 
-    /** See {@link RateHistory#resolveStart}. */
-    public DelayedLink resolveRates(Epoch epoch) {
-      return new DelayedLink(
-          producer, producerStreamId, sealedStreamId, consumers, rates.resolveStart(epoch));
+    DelayedLink withRates(RateHistory newRates) {
+      return new DelayedLink(producer, producerStreamId, sealedStreamId, consumers, newRates);
     }
   }
 

@@ -1,10 +1,10 @@
 package io.bumpless.protocol;
 
-import static java.util.Objects.requireNonNull;
-
 import io.bumpless.model.StepRate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,52 +19,50 @@ public record RateHistory(List<Entry> entries) {
   /** The result of {@link #findReleaseTick} if no output is due. */
   public static final long NO_TICK = -1;
 
-  /**
-   * A rate, until the start of the next entry.
-   *
-   * @param start null for the epoch of the revision that contains this history, until {@link
-   *     #resolveStart}
-   */
-  public record Entry(@Nullable Epoch start, StepRate rate) {
-    Epoch getStart() {
-      return requireNonNull(start, "start");
-    }
-  }
+  /** A rate, until the start of the next entry. */
+  public record Entry(Epoch start, StepRate rate) {}
 
   public boolean hasLongPeriod() {
     return !entries.isEmpty() && entries.getLast().rate.hasLongPeriod();
   }
 
-  /** Returns this history as part of a revision of {@code epoch}. The methods below need that. */
-  public RateHistory resolveStart(Epoch epoch) {
-    if (entries.isEmpty() || entries.getLast().start != null) {
-      return this;
-    }
-    List<Entry> resolved = new ArrayList<>(entries);
-    resolved.add(new Entry(epoch, resolved.removeLast().rate));
-    return new RateHistory(resolved);
+  /** Returns this history with the activation ticks that it lacks, by the number of their epoch. */
+  public RateHistory resolveTicks(LongUnaryOperator activationTicks) {
+    return isResolved()
+        ? this
+        : mapStarts(
+            start ->
+                start.activationTick() == Epoch.NOT_ACTIVATED
+                    ? new Epoch(start.number(), activationTicks.applyAsLong(start.number()))
+                    : start);
   }
 
-  /** Returns the history of the next revision, which has {@code rate}. */
-  public RateHistory appendRate(StepRate rate) {
+  /** Follows a change that gets another number before it is committed. */
+  public RateHistory renumberEpoch(long oldNumber, long newNumber) {
+    return mapStarts(
+        start -> start.number() == oldNumber ? new Epoch(newNumber, Epoch.NOT_ACTIVATED) : start);
+  }
+
+  /** Returns the history of a revision of {@code epoch} that has {@code rate}. */
+  public RateHistory appendRate(long epoch, StepRate rate) {
     if (rate.equals(entries.isEmpty() ? StepRate.EVERY_TICK : entries.getLast().rate)) {
       return this;
     }
     List<Entry> appended =
         new ArrayList<>(hasLongPeriod() && rate.hasLongPeriod() ? entries : List.of());
     while (appended.size() > 1
-        && appended.get(1).getStart().activationTick() + appended.getFirst().rate.latencyTicks()
-            <= appended.getLast().getStart().activationTick()) {
+        && appended.get(1).start.activationTick() + appended.getFirst().rate.latencyTicks()
+            <= appended.getLast().start.activationTick()) {
       appended.removeFirst();
     }
-    appended.add(new Entry(null, rate));
+    appended.add(new Entry(new Epoch(epoch, Epoch.NOT_ACTIVATED), rate));
     return new RateHistory(appended);
   }
 
   /** Returns the rate of an output of {@code epoch}, or null if that precedes this history. */
   public @Nullable StepRate findRate(long epoch) {
     for (int index = entries.size() - 1; index >= 0; index--) {
-      if (entries.get(index).getStart().number() <= epoch) {
+      if (entries.get(index).start.number() <= epoch) {
         return entries.get(index).rate;
       }
     }
@@ -76,12 +74,12 @@ public record RateHistory(List<Entry> entries) {
     long endTick = Long.MAX_VALUE;
     for (Entry entry : entries.reversed()) {
       long tick = dueTick - entry.rate.latencyTicks();
-      if (tick >= entry.getStart().activationTick()
+      if (tick >= entry.start.activationTick()
           && tick < endTick
           && entry.rate.isReleaseTick(tick)) {
         return tick;
       }
-      endTick = entry.getStart().activationTick();
+      endTick = entry.start.activationTick();
     }
     return NO_TICK;
   }
@@ -93,7 +91,7 @@ public record RateHistory(List<Entry> entries) {
 
   /** Returns the tick from which a slow component has been slow, or {@link Epoch#NOT_ACTIVATED}. */
   public long findFirstTick() {
-    return entries.getFirst().getStart().activationTick();
+    return entries.getFirst().start.activationTick();
   }
 
   /** Returns the first release tick whose output is due from {@code dueTick} on. */
@@ -101,7 +99,7 @@ public record RateHistory(List<Entry> entries) {
     long firstTick = Long.MAX_VALUE;
     long endTick = Long.MAX_VALUE;
     for (Entry entry : entries.reversed()) {
-      long startTick = entry.getStart().activationTick();
+      long startTick = entry.start.activationTick();
       if (startTick != Epoch.NOT_ACTIVATED) {
         long tick =
             entry.rate.findReleaseTick(Math.max(dueTick - entry.rate.latencyTicks(), startTick));
@@ -110,5 +108,18 @@ public record RateHistory(List<Entry> entries) {
       endTick = startTick;
     }
     return firstTick;
+  }
+
+  private boolean isResolved() {
+    return entries.isEmpty() || entries.getLast().start.activationTick() != Epoch.NOT_ACTIVATED;
+  }
+
+  private RateHistory mapStarts(UnaryOperator<Epoch> mapper) {
+    return entries.isEmpty()
+        ? this
+        : new RateHistory(
+            entries.stream()
+                .map(entry -> new Entry(mapper.apply(entry.start), entry.rate))
+                .toList());
   }
 }

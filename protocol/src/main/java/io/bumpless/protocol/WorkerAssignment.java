@@ -152,7 +152,13 @@ public record WorkerAssignment(
     }
 
     public Revision withEpoch(long newEpoch) {
-      return new Revision(newEpoch, definition, inputStreamIds, heldInputs, rates, preparedEpoch);
+      return new Revision(
+          newEpoch,
+          definition,
+          inputStreamIds,
+          heldInputs,
+          rates.renumberEpoch(epoch, newEpoch),
+          preparedEpoch);
     }
   }
 

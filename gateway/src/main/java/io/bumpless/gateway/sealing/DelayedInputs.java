@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.LongUnaryOperator;
 
 /**
  * Offers each delayed producer's outputs as inputs of later ticks. Sealing them makes all replicas
@@ -82,9 +83,13 @@ final class DelayedInputs {
    * should wait for one, as a tick of {@code epoch}.
    */
   boolean awaitOutputs(List<DelayedLink> links, long tick, Epoch epoch) {
+    LongUnaryOperator activationTicks =
+        number ->
+            number == epoch.number() ? epoch.activationTick() : decided.getFirstTickFrom(number);
     boolean isWaiting = false;
     for (DelayedLink link : links) {
-      isWaiting |= getReceiver(link).awaitOutput(tick, link.rates().resolveStart(epoch), epoch);
+      isWaiting |=
+          getReceiver(link).awaitOutput(tick, link.rates().resolveTicks(activationTicks), epoch);
     }
     return isWaiting;
   }
@@ -105,20 +110,18 @@ final class DelayedInputs {
         .toList();
   }
 
-  /** This group learns an activation tick before the managers do. */
+  /** Adds the activation ticks that this group has learned before the managers. */
+  GroupRevision resolveRates(GroupRevision revision) {
+    return revision.mapRates(rates -> rates.resolveTicks(decided::getFirstTickFrom));
+  }
+
   private Collection<DelayedLink> resolveNewestLinks() {
     resolvedEpoch = getDecidedEpoch();
     Map<Integer, DelayedLink> linksBySealedStream = new TreeMap<>();
     for (GroupRevision revision : revisions) {
-      long number = revision.epoch().number();
-      Epoch epoch =
-          new Epoch(
-              number,
-              Math.min(revision.epoch().activationTick(), decided.getFirstTickFrom(number)));
-      revision
+      resolveRates(revision)
           .delayedLinks()
-          .forEach(
-              link -> linksBySealedStream.put(link.sealedStreamId(), link.resolveRates(epoch)));
+          .forEach(link -> linksBySealedStream.put(link.sealedStreamId(), link));
     }
     return linksBySealedStream.values();
   }

@@ -7,7 +7,6 @@ import io.bumpless.gateway.delivery.SealedTick;
 import io.bumpless.gateway.delivery.Sealer;
 import io.bumpless.gateway.delivery.SubstationProbe;
 import io.bumpless.model.Value;
-import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.GatewayAssignment;
 import io.bumpless.protocol.GatewayAssignment.GroupRevision;
 import io.bumpless.protocol.GatewayCommand;
@@ -275,12 +274,10 @@ public final class GroupSealer implements Sealer {
     if (sealed == null) {
       return null;
     }
-    // The plan may lack the activation tick yet.
-    Epoch epoch = group.getDecidedLog().getEpochAt(tick);
-    GroupRevision revision = group.getTimeline().findRevision(epoch);
+    GroupRevision revision =
+        group.getTimeline().findRevision(group.getDecidedLog().getEpochAt(tick));
     return new TickView(
-        sealed,
-        revision == null || revision.epoch().equals(epoch) ? revision : revision.withEpoch(epoch));
+        sealed, revision == null ? null : group.getDelayedInputs().resolveRates(revision));
   }
 
   private void scheduleWake(long wakeNs, long nowNs) {

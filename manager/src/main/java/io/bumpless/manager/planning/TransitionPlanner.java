@@ -15,7 +15,6 @@ import io.bumpless.model.analysis.Mode;
 import io.bumpless.model.placement.Placement;
 import io.bumpless.model.plan.NetworkDiff;
 import io.bumpless.model.plan.NetworkGraph;
-import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.GatewayAssignment;
 import io.bumpless.protocol.RateHistory;
 import io.bumpless.protocol.WorkerAssignment;
@@ -343,11 +342,15 @@ final class TransitionPlanner {
     DeployedComponent old = findKeptComponent(name);
     RateHistory rates = RateHistory.EMPTY;
     if (old != null) {
-      WorkerAssignment.Revision running = old.revisions().getLast();
-      long activationTick = request.desired().deployment().getActivationTick(running.epoch());
-      rates = running.rates().resolveStart(new Epoch(running.epoch(), activationTick));
+      rates =
+          old.revisions()
+              .getLast()
+              .rates()
+              .resolveTicks(request.desired().deployment()::getActivationTick);
     }
-    return rates.appendRate(requireNonNull(graph.findComponent(name)).definition().rate());
+    return rates.appendRate(
+        request.desired().lastEpoch() + 1,
+        requireNonNull(graph.findComponent(name)).definition().rate());
   }
 
   /** No change of a producer waits for the long steps of a slow consumer, which no cycle reads. */

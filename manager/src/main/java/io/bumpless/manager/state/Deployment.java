@@ -185,10 +185,13 @@ public record Deployment(
     for (GroupPlan edit : transition.groups()) {
       GroupPlan old =
           groups.getOrDefault(edit.groupId(), edit.withRevisions(edit.name(), 0, List.of()));
-      GroupRevision planned = edit.revisions().getFirst();
+      GroupRevision planned =
+          edit.revisions().getFirst().mapRates(rates -> rates.resolveTicks(_ -> activationTick));
       // Most epochs leave a group as it is, and shared lists are compared at once.
       boolean isRepeated =
-          !old.revisions().isEmpty() && planned.hasSameContent(old.revisions().getLast());
+          !old.revisions().isEmpty()
+              && (!transition.editsGroup(edit.groupId())
+                  || planned.hasSameContent(old.revisions().getLast()));
       GroupRevision revision = (isRepeated ? old.revisions().getLast() : planned).withEpoch(epoch);
       newGroups.put(
           edit.groupId(),

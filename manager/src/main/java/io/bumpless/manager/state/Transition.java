@@ -109,11 +109,11 @@ public record Transition(
 
   /** Returns the groups that it adds or alters. */
   public List<GatewayAssignment.GroupPlan> listEditedGroups() {
-    return scope == null
-        ? groups
-        : groups.stream()
-            .filter(group -> scope.editedGroupIds().contains(group.groupId()))
-            .toList();
+    return groups.stream().filter(group -> editsGroup(group.groupId())).toList();
+  }
+
+  boolean editsGroup(int groupId) {
+    return scope == null || scope.editedGroupIds().contains(groupId);
   }
 
   /** Returns this under the number {@code newEpoch}. Each of {@code newGroups} has one revision. */

@@ -119,7 +119,11 @@ final class TransitionOrder {
           && (!group.revisions().getLast().substations().isEmpty()
               || scope.editedGroupIds().contains(groupId))) {
         GroupRevision revision =
-            group.revisions().getLast().withEpoch(new Epoch(epoch, Epoch.NOT_ACTIVATED));
+            group
+                .revisions()
+                .getLast()
+                .withEpoch(new Epoch(epoch, Epoch.NOT_ACTIVATED))
+                .mapRates(rates -> rates.renumberEpoch(transition.epoch(), epoch));
         groups.add(group.withRevisions(group.name(), 0, List.of(revision)));
       }
     }

@@ -48,7 +48,7 @@ final class BlockBuilder {
         revision.epoch().number(),
         revision.timing().deadlineUs(),
         substations,
-        revision.delayedLinks().stream().map(link -> link.resolveRates(revision.epoch())).toList(),
+        revision.delayedLinks(),
         List.copyOf(ticks));
   }
 }
