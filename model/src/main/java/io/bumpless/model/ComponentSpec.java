@@ -16,6 +16,11 @@ public record ComponentSpec(ComponentDefinition definition, int replicas, List<S
     return definition.rate().hasLongPeriod();
   }
 
+  /** Returns its time on the event loop, on which a slow component only passes the ticks. */
+  public long computeLoopUs() {
+    return hasLongPeriod() ? 1 : definition.wcetUs();
+  }
+
   ComponentSpec withCurrentSemantics() {
     return new ComponentSpec(
         definition.withSemanticsVersion(SemanticsVersion.CURRENT), replicas, nodes);

@@ -62,17 +62,17 @@ class SlowComponentTest {
 
   @Test
   void clusterStaysHealthyAndTakesCutsDuringLongSteps() {
-    applyNetwork(createSlow("scada", 1, LONG_RATE, LONG_STEP_US, 0, 1, 2));
+    applyNetwork(createSlow("scada", 1, new StepRate(1200, 100, 1200), 45_000_000, 0, 1, 2));
     testbed.waitUntilHealthy();
     long firstTick = testbed.getCurrentTick();
-    for (int second = 0; second < 45; second++) {
+    for (int second = 0; second < 130; second++) {
       runForSeconds(1);
       assertThat(testbed.fetchStatus().problems()).isEmpty();
       assertThat(testbed.isHealthy()).isTrue();
     }
 
     assertThat(testbed.fetchStatus().regions())
-        .allSatisfy(region -> assertThat(region.cutTick()).isGreaterThan(firstTick));
+        .allSatisfy(region -> assertThat(region.cutTick()).isGreaterThan(firstTick + 1200));
   }
 
   @Test

@@ -141,7 +141,7 @@ public final class CheckpointSchedules {
     if (component != null && !component.isRemoved()) {
       WorkerLoad load =
           new WorkerLoad(
-              sign * CostModel.getStepUs(component.spec().definition().wcetUs()),
+              sign * CostModel.getStepUs(component.spec().computeLoopUs()),
               sign * component.profile().stateBytes());
       component.hosting().hosts().forEach(host -> loads.merge(host, load, WorkerLoad::add));
     }

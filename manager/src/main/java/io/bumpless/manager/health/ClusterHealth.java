@@ -227,9 +227,22 @@ public record ClusterHealth(
             .toList());
   }
 
+  /** A cut waits for the steps of slow components. Finding those is left to the rare case. */
   private boolean isCutOverdue(Region region) {
     long maxAgeTicks =
         MAX_CUT_AGE_INTERVALS * layout.getCheckpointSchedules().getLongestIntervalTicks(region);
+    return isCutOlder(region, maxAgeTicks)
+        && isCutOlder(region, maxAgeTicks + findMaxSlackTicks(region));
+  }
+
+  private static int findMaxSlackTicks(Region region) {
+    return region.components().stream()
+        .mapToInt(component -> component.spec().definition().rate().countSlackTicks())
+        .max()
+        .orElse(0);
+  }
+
+  private boolean isCutOlder(Region region, long maxAgeTicks) {
     for (GatewayAssignment.GroupPlan group : region.groups()) {
       long startTick =
           Math.max(group.cutTick(), group.revisions().getFirst().epoch().activationTick());

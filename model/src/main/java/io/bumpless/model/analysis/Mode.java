@@ -55,9 +55,9 @@ public record Mode(Timing timing, List<SubstationSpec> substations, List<Task> t
       return spec.definition().inputs();
     }
 
-    /** Returns its time on the event loop, which a slow component only passes the ticks on. */
+    /** See {@link ComponentSpec#computeLoopUs}. */
     public long wcetUs() {
-      return spec.hasLongPeriod() ? 1 : spec.definition().wcetUs();
+      return spec.computeLoopUs();
     }
 
     public StepRate rate() {
