@@ -4,31 +4,53 @@ import static java.util.Objects.requireNonNull;
 
 import io.bumpless.protocol.StreamMessage;
 import io.bumpless.stream.PublishedStream.Location;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Builds the frames of one subscriber's list of streams from this node's publications.
  *
- * <p>It remembers where each value was, and how many values of the awaited tick have arrived. So
- * the work for a frame is proportional to its slots, however many publications contribute to it.
+ * <p>It remembers where the values were, as runs of slots, and how many runs of the awaited tick have
+ * arrived. So the work for a frame is proportional to its runs, of which most frames have one.
  */
 final class FrameAssembler {
+  /** Adjacent slots whose values were last found in adjacent slots of one publication. */
+  private static final class Run {
+    final int firstSlot;
+    int slotCount;
+    @Nullable Run next;
+    @Nullable Publication source;
+    int firstSourceSlot;
+
+    /** Whether no other publication can have a later value of the first slot. */
+    boolean hasSoleSource;
+
+    Run(int firstSlot, int slotCount, @Nullable Run next) {
+      this.firstSlot = firstSlot;
+      this.slotCount = slotCount;
+      this.next = next;
+    }
+
+    /** A live subscriber asks this after every frame, and then visits no stream. */
+    boolean isTickPending(long tick) {
+      return hasSoleSource && requireNonNull(source).isTickPending(tick);
+    }
+
+    /** Moves the slots after the first {@code keptCount} to a new run without a source. */
+    void splitAfter(int keptCount) {
+      next = new Run(firstSlot + keptCount, slotCount - keptCount, next);
+      slotCount = keptCount;
+    }
+  }
+
   private final PublishedStream[] streams;
+  private final int slotCount;
   private final FrameBuilder builder;
+  private Run firstRun;
 
-  /** The value of slot {@code i} was last found in {@code sourceSlots[i]} of {@code sources[i]}. */
-  private final @Nullable Publication[] sources;
-
-  private final int[] sourceSlots;
-
-  /** By slot: whether no other publication can have the ticks that its source has yet to gain. */
-  private final boolean[] hasSoleSource;
-
-  /** The values of the first {@code arrivedCount} slots were found at {@code awaitedTick}. */
+  /** The runs before {@code awaitedRun}, or all if that is null, were found at this tick. */
   private long awaitedTick = -1;
 
-  private int arrivedCount;
+  private @Nullable Run awaitedRun;
 
   /** The slot that last kept {@link #findNewestTick} from having a result. */
   private int laggingSlot;
@@ -36,60 +58,61 @@ final class FrameAssembler {
   FrameAssembler(PublishedStream[] streams, FrameBuilder builder) {
     this.streams = streams;
     this.builder = builder;
-    sources = new Publication[streams.length];
-    sourceSlots = new int[streams.length];
-    hasSoleSource = new boolean[streams.length];
+    slotCount = streams.length;
+    firstRun = new Run(0, slotCount, null);
+    awaitedRun = firstRun;
   }
 
   void forgetSources() {
-    Arrays.fill(sources, null);
-    arrivedCount = 0;
+    firstRun = new Run(0, slotCount, null);
+    awaitedRun = firstRun;
   }
 
   /** Returns true if every stream has had a value at {@code tick}. */
   boolean hasArrived(long tick) {
-    if (tick != awaitedTick) {
-      awaitedTick = tick;
-      arrivedCount = 0;
+    Run run = tick == awaitedTick ? awaitedRun : firstRun;
+    while (run != null && hasArrived(run, tick)) {
+      run = run.next;
     }
-    for (Publication checked = null; arrivedCount < streams.length; arrivedCount++) {
-      Publication source = sources[arrivedCount];
-      if (source == null || (source != checked && !source.containsTick(tick))) {
-        if (isAwaitedValuePending() || !locateAwaitedValue()) {
-          return false;
-        }
-      }
-      checked = sources[arrivedCount];
-    }
-    return true;
+    awaitedTick = tick;
+    awaitedRun = run;
+    return run == null;
   }
 
   /**
    * After {@link #hasArrived} has returned false, returns true if the missing value has expired.
    */
   boolean isAwaitedValueExpired() {
-    return !isAwaitedValuePending() && streams[arrivedCount].isExpired(awaitedTick);
+    Run run = requireNonNull(awaitedRun);
+    return !run.isTickPending(awaitedTick) && streams[run.firstSlot].isExpired(awaitedTick);
   }
 
-  /** Searches all publications of the awaited stream. Returns false if none has the value. */
-  private boolean locateAwaitedValue() {
-    PublishedStream stream = streams[arrivedCount];
-    Location location = stream.findLocation(awaitedTick);
-    if (location != null) {
-      sources[arrivedCount] = location.publication();
-      sourceSlots[arrivedCount] = location.slot();
-    }
-    hasSoleSource[arrivedCount] = stream.isSoleSource(sources[arrivedCount], awaitedTick);
-    return location != null;
+  private boolean hasArrived(Run run, long tick) {
+    return (run.source != null && run.source.containsTick(tick))
+        || (!run.isTickPending(tick) && locateRun(run, tick));
   }
 
   /**
-   * Returns true if the missing value can only be a later frame of its last source. A live
-   * subscriber asks after every frame, and then visits none of the stream's objects.
+   * Searches all publications for the first value of {@code run}, and splits off the slots that do
+   * not follow it there. Returns false if none has it.
    */
-  private boolean isAwaitedValuePending() {
-    Publication source = sources[arrivedCount];
-    return source != null && hasSoleSource[arrivedCount] && source.isTickPending(awaitedTick);
+  private boolean locateRun(Run run, long tick) {
+    PublishedStream stream = streams[run.firstSlot];
+    Location first = stream.findLocation(tick);
+    if (first != null) {
+      run.source = first.publication();
+      run.firstSourceSlot = first.slot();
+      for (int index = 1; index < run.slotCount; index++) {
+        Location location = streams[run.firstSlot + index].findLocation(tick);
+        if (location == null
+            || location.publication() != first.publication()
+            || location.slot() != first.slot() + index) {
+          run.splitAfter(index);
+        }
+      }
+    }
+    run.hasSoleSource = stream.isSoleSource(run.source, tick);
+    return first != null;
   }
 
   /** Returns true if any value of {@code tick} has expired. */
@@ -110,7 +133,7 @@ final class FrameAssembler {
     Frame frame = hasArrived(tick) ? copyValues(tick) : null;
     if (frame == null) {
       // A publication may have discarded its value while a later one was awaited.
-      arrivedCount = 0;
+      awaitedRun = firstRun;
       frame = hasArrived(tick) ? copyValues(tick) : null;
     }
     return frame;
@@ -119,36 +142,20 @@ final class FrameAssembler {
   /** A list that equals that of one publication needs no copy. */
   private @Nullable Frame copyValues(long tick) {
     Frame assembled = builder.getFrame();
-    builder.startFrame(tick, tick + Integer.MAX_VALUE, 0, streams.length);
-    Frame frame = null;
-    for (int slot = 0; slot < streams.length; ) {
-      if (slot == 0 || sources[slot] != sources[slot - 1]) {
-        frame = requireNonNull(sources[slot]).findFrame(tick);
-      }
-      if (frame == null || (slot > 0 && frame.epoch != assembled.epoch)) {
+    builder.startFrame(tick, tick + Integer.MAX_VALUE, 0, slotCount);
+    for (Run run = firstRun; run != null; run = run.next) {
+      Frame frame = requireNonNull(run.source).findFrame(tick);
+      if (frame == null || (run != firstRun && frame.epoch != assembled.epoch)) {
         return null;
       }
-      int slotCount = countAdjacentSlots(slot);
-      if (slotCount == streams.length && slotCount == frame.slotCount) {
+      if (run.slotCount == slotCount && slotCount == frame.slotCount) {
         frame.endTick = Math.min(assembled.endTick, frame.endTick);
         return frame;
       }
       assembled.setHeader(tick, Math.min(assembled.endTick, frame.endTick), frame.epoch);
-      builder.copySlots(frame, sourceSlots[slot], slotCount);
-      slot += slotCount;
+      builder.copySlots(frame, run.firstSourceSlot, run.slotCount);
     }
     return assembled;
-  }
-
-  /** Returns the count of slots from {@code firstSlot} on that are adjacent in one source too. */
-  private int countAdjacentSlots(int firstSlot) {
-    int slot = firstSlot + 1;
-    while (slot < streams.length
-        && sources[slot] == sources[firstSlot]
-        && sourceSlots[slot] == sourceSlots[slot - 1] + 1) {
-      slot++;
-    }
-    return slot - firstSlot;
   }
 
   /**
