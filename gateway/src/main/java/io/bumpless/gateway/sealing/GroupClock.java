@@ -11,10 +11,11 @@ import org.agrona.collections.Object2LongHashMap;
 final class GroupClock {
   private static final long UNKNOWN = Long.MIN_VALUE;
 
-  /** Each gateway's Unix time minus this gateway's monotonic time. */
+  /** Each peer's Unix time minus this gateway's monotonic time. */
   private final Object2LongHashMap<String> offsetsUsByGateway = new Object2LongHashMap<>(UNKNOWN);
 
   private final Members members;
+  private long ownOffsetUs = UNKNOWN;
 
   GroupClock(Members members) {
     this.members = members;
@@ -22,6 +23,10 @@ final class GroupClock {
 
   void addReading(String gateway, long unixUs, long nowNs) {
     offsetsUsByGateway.put(gateway, unixUs - nowNs / 1000);
+  }
+
+  void addOwnReading(long unixUs, long nowNs) {
+    ownOffsetUs = unixUs - nowNs / 1000;
   }
 
   /** Returns the time that two clocks have reached, or that of the only known one. */
@@ -38,7 +43,9 @@ final class GroupClock {
     long secondUs = UNKNOWN;
     List<String> hosts = members.getHosts();
     for (int index = 0; index < hosts.size(); index++) {
-      long offsetUs = offsetsUsByGateway.getValue(hosts.get(index));
+      String host = hosts.get(index);
+      long offsetUs =
+          host.equals(members.getOwnName()) ? ownOffsetUs : offsetsUsByGateway.getValue(host);
       if (offsetUs != UNKNOWN) {
         secondUs = Math.max(secondUs, Math.min(highestUs, nowNs / 1000 + offsetUs));
         highestUs = Math.max(highestUs, nowNs / 1000 + offsetUs);

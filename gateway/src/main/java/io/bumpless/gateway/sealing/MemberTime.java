@@ -11,7 +11,6 @@ final class MemberTime {
   private final Clock clock;
   private final ExpiryClock expiryClock;
   private final DecidedLog decided;
-  private final String ownName;
   private final GroupClock groupClock;
   private final GroupClock wallClocks;
   private long clockTick;
@@ -26,7 +25,6 @@ final class MemberTime {
     this.decided = decided;
     clock = context.environment().clock();
     expiryClock = context.expiryClock();
-    ownName = members.getOwnName();
     groupClock = new GroupClock(members);
     wallClocks = new GroupClock(members);
   }
@@ -45,8 +43,8 @@ final class MemberTime {
   long advanceClock(Timing timing, long unixUs, long nowNs) {
     long expiryUs = getExpiryTimeUs(timing, unixUs, nowNs);
     clockTick = timing.getTickAt(unixUs);
-    groupClock.addReading(ownName, expiryUs, nowNs);
-    wallClocks.addReading(ownName, unixUs, nowNs);
+    groupClock.addOwnReading(expiryUs, nowNs);
+    wallClocks.addOwnReading(unixUs, nowNs);
     return expiryUs;
   }
 
@@ -78,6 +76,12 @@ final class MemberTime {
   /** Returns the end of the ticks whose input wait has passed by the time {@code expiryUs}. */
   long findExpiredEndTick(Timing timing, long expiryUs, long nowNs) {
     return timing.getTickAt(limitLead(timing, expiryUs - timing.inputWaitUs(), nowNs)) + 1;
+  }
+
+  /** Like {@link #findExpiredEndTick}, but it reads the peers' clocks only once this one agrees. */
+  boolean hasExpired(long tick, Timing timing, long expiryUs, long nowNs) {
+    return tick <= timing.getTickAt(expiryUs - timing.inputWaitUs())
+        && tick < findExpiredEndTick(timing, expiryUs, nowNs);
   }
 
   long estimatePresentTick(Timing timing, long newestTick) {

@@ -94,8 +94,7 @@ final class TickStarter {
     long tick = nextTick;
     TickInputs inputs = sources.collector().getInputs(tick);
     boolean isResolved = areResolved(tick);
-    long expiredEndTick = time.findExpiredEndTick(timing, expiryUs, nowNs);
-    if (tick >= expiredEndTick && !(isResolved && hasBegun(inputs, timing, expiryUs))) {
+    if (!time.hasExpired(tick, timing, expiryUs, nowNs) && !(isResolved && hasBegun(inputs, timing, expiryUs))) {
       return false;
     }
     int groupId = timeline.getPlan().groupId();
@@ -107,7 +106,7 @@ final class TickStarter {
             .createRecord(tick)
             .withPart(sources.links().hasLinks(tick) ? Part.SENSORS : Part.WHOLE);
     SealRecord entries = sources.entries().takeEntries(tick, nowNs);
-    long rangeEndTick = sealed.isEmpty() ? findRangeEndTick(expiredEndTick) : tick;
+    long rangeEndTick = sealed.isEmpty() ? findRangeEndTick(time.findExpiredEndTick(timing, expiryUs, nowNs)) : tick;
     boolean isComplete = isResolved && accepted.getPresentCount() == inputs.getPresentCount();
     if (entries != null) {
       consensus.startInstance(
