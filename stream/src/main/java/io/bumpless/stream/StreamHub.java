@@ -162,9 +162,9 @@ public final class StreamHub {
   }
 
   /**
-   * Like {@link #flush()}. If {@code mayDelay}, the role has just run steps, and batches may wait
-   * for the frames of further ones, whose inputs may be in its sockets. It must then call this
-   * again in the next turn, before any step that is longer than {@link #getMaxStepNs}.
+   * Like {@link #flush()}. If {@code mayDelay}, the role has further steps to run, and batches may
+   * wait for their frames. It must then call this again before any step that is longer than {@link
+   * #getMaxStepNs}.
    */
   public boolean flush(boolean mayDelay) {
     hasDelayedBatch = false;
@@ -173,7 +173,7 @@ public final class StreamHub {
     }
     long nowUs = getUnixUs();
     boolean hasMore = flushPeers(unflushedPeers, mayDelay, nowUs);
-    return flushPeers(unflushedDistantPeers, mayDelay, nowUs) || hasMore || hasDelayedBatch;
+    return flushPeers(unflushedDistantPeers, mayDelay, nowUs) || hasMore;
   }
 
   private boolean flushPeers(Queue<Peer> queue, boolean mayDelay, long nowUs) {

@@ -109,7 +109,7 @@ public final class JobScheduler {
    *
    * @param maxStepNs no live step that is declared to take longer starts, and no other work unless
    *     this is {@link Long#MAX_VALUE}
-   * @return true if live steps have run
+   * @return true if live steps have run, and further ones are ready
    */
   public boolean runSlice(long maxStepNs) {
     long startNs = clock.getMonotonicNs();
@@ -145,7 +145,7 @@ public final class JobScheduler {
       lastLiveNs = endNs;
       pacer.recordStep(timing, tick, endNs);
     }
-    return endNs != startNs;
+    return endNs != startNs && !liveJobs.isEmpty();
   }
 
   private void runCatchUpJobs() {
