@@ -41,6 +41,7 @@ public final class StreamHub {
 
   final FrameViews frameViews = new FrameViews();
 
+  private final FrameBufferPool bufferPool = new FrameBufferPool();
   private final Environment environment;
   private final @Nullable StreamListener listener;
   private final PublicationIndex publications = new PublicationIndex();
@@ -206,6 +207,11 @@ public final class StreamHub {
   /** Returns the count of frames that differed from the accepted one. */
   public long getDivergenceCount() {
     return divergenceCount;
+  }
+
+  /** Returns the buffers for the frames that this node builds. */
+  public FrameBufferPool getBufferPool() {
+    return bufferPool;
   }
 
   /** Returns recent facts about the publishers. */

@@ -290,6 +290,7 @@ public final class Fragment extends Job {
     } else {
       publishFrame(frame);
     }
+    finished.releaseOutputs();
     host.handleTickEnd(this);
   }
 
@@ -297,7 +298,7 @@ public final class Fragment extends Job {
     traceEvent(EventKind.FRAGMENT_FINISHED, nextTick, frame.getEndTick());
     requireNonNull(program).recordTick();
     nextTick = frame.getEndTick();
-    requireNonNull(outputs).publishFrame(frame);
+    requireNonNull(outputs).publishFrame(frame, services.hub().getBufferPool());
     services.hub().deliverLocalFrames();
     inputs.release(nextTick);
     requireNonNull(cursor).finishTick(frame);
@@ -389,7 +390,7 @@ public final class Fragment extends Job {
         return false;
       }
     }
-    program = new Program(services.environment().clock(), revisions, inputs, nextTick);
+    program = new Program(services.environment().clock(), services.hub().getBufferPool(), revisions, inputs, nextTick);
     isLive = areReplicasLive();
     cursor =
         services.watchList().openCursor(getReplicas(), host.getPlan().regionId(), nextTick, isLive);

@@ -1,4 +1,5 @@
 package io.bumpless.worker.fragment;
+import io.bumpless.stream.FrameBufferPool;
 
 import io.bumpless.stream.Frame;
 import io.bumpless.stream.FrameBuilder;
@@ -42,15 +43,17 @@ final class FragmentOutputs {
     return completeLog.isFull();
   }
 
-  void publishFrame(Frame frame) {
+  void publishFrame(Frame frame, FrameBufferPool bufferPool) {
     completeLog.publishFrame(frame);
     if (exportLog != null) {
+      bufferPool.lendBuffer(builder);
       builder.startFrame(
           frame.getTick(), frame.getEndTick(), frame.getEpoch(), exportedSlots.length);
       for (int slot : exportedSlots) {
         builder.copySlot(frame, slot);
       }
       exportLog.publishFrame(builder.getFrame());
+      bufferPool.reclaimBuffer(builder);
     }
   }
 

@@ -1,4 +1,5 @@
 package io.bumpless.worker.fragment;
+import io.bumpless.stream.FrameBufferPool;
 
 import static java.util.Objects.requireNonNull;
 
@@ -38,6 +39,7 @@ final class Program implements Runnable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Program.class);
 
   private final Clock clock;
+  private final FrameBufferPool bufferPool;
   private final Wiring wiring;
   private final FrameBuilder outputs = new FrameBuilder();
 
@@ -71,8 +73,9 @@ final class Program implements Runnable {
    * Takes over the histories and statistics of the replicas from {@code firstTick} on. Each of
    * {@code revisions} must own its replica's state.
    */
-  Program(Clock clock, List<ReplicaRevision> revisions, FragmentInputs inputs, long firstTick) {
+  Program(Clock clock, FrameBufferPool bufferPool, List<ReplicaRevision> revisions, FragmentInputs inputs, long firstTick) {
     this.clock = clock;
+    this.bufferPool = bufferPool;
     wiring = inputs.wiring;
     frames = Arrays.copyOf(inputs.frames, inputs.frames.length + 1);
     frames[inputs.frames.length] = outputs.getFrame();
@@ -108,6 +111,7 @@ final class Program implements Runnable {
    * component may step.
    */
   void start(long tick, long endTick, long epoch) {
+    bufferPool.lendBuffer(outputs);
     outputs.startFrame(tick, endTick, epoch, instances.length);
     nextStep = 0;
     isSingleTick = endTick == tick + 1;
@@ -160,6 +164,11 @@ final class Program implements Runnable {
   /** Returns the outputs of the steps so far, one slot for each. */
   Frame getOutputs() {
     return outputs.getFrame();
+  }
+
+  /** Frees the outputs of the tick. It runs on the event loop. */
+  void releaseOutputs() {
+    bufferPool.reclaimBuffer(outputs);
   }
 
   int getCompletedStepCount() {
