@@ -1,78 +1,108 @@
 package io.bumpless.node.launch;
 
+import io.bumpless.model.NodeRole;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
  * Selects the code that a node's optimizing compiler takes. It would otherwise take whatever runs
- * once per replica, and so compete with the cycles during every change for code that the baseline
- * compiler serves about as well. journal/trained-compiler.md has the measurements.
+ * once per replica or per poll, and so compete with the cycles during every change, for code that
+ * the baseline compiler serves about as well. journal/optimized-code.md has the measurements.
  */
 final class CompilerOptions {
   static final List<String> BASELINE_ONLY = List.of("-XX:TieredStopAtLevel=1");
 
   /**
-   * With the default limits on inlining, the optimizing compiler needs about twice the CPU time,
-   * and a deoptimization discards more code. The event loops would be about 5% faster.
+   * With the default limits on inlining, the optimizing compiler needs many times the CPU time, and
+   * a deoptimization discards more code. Lower ones slow the event loops.
    */
   private static final List<String> INLINING_LIMITS =
       List.of("-XX:InlineSmallCode=700", "-XX:FreqInlineSize=120", "-XX:MaxInlineLevel=9");
 
+  /** The optimizing compiler gives up on a method that needs more nodes than its limit. */
+  private static final int EXCLUDING_NODE_LIMIT = 1;
+
+  private static final int DEFAULT_NODE_LIMIT = 80_000;
+
   /**
-   * Prefixes of the classes that no cycle spends time in. Optimized callers still inline their
-   * methods.
+   * A prefix is that of class names, or a class and the prefix of its methods after {@code ::}.
+   *
+   * @param baselinePrefixes the code that is not optimized by itself; its callers still inline it
+   * @param optimizedPrefixes the exceptions
    */
-  static final List<String> BASELINE_PREFIXES =
-      List.of(
-          "io.bumpless.engine.Rehearsal",
-          "io.bumpless.engine.loader.bytecode.",
-          "io.bumpless.engine.loader.instrument.",
-          "io.bumpless.engine.loader.sharing.",
-          "io.bumpless.engine.rehearsal.",
-          "io.bumpless.manager.",
-          "io.bumpless.model.ComponentDefinition",
-          "io.bumpless.node.",
-          "io.bumpless.protocol.Assignment",
-          "io.bumpless.protocol.GatewayAssignment",
-          "io.bumpless.protocol.GatewayReport",
-          "io.bumpless.protocol.StreamRoute",
-          "io.bumpless.protocol.Worker",
-          "io.bumpless.protocol.assignment.",
-          "io.bumpless.protocol.codec.FieldCodec",
-          "io.bumpless.protocol.codec.Formats$ListFormat",
-          "io.bumpless.protocol.codec.Formats$MapFormat",
-          "io.bumpless.worker.DiskReconciler",
-          "io.bumpless.worker.HoldingTracker",
-          "io.bumpless.worker.StatusReporter",
-          "io.bumpless.worker.code.",
-          "io.bumpless.worker.fragment.FragmentGroup",
-          "io.bumpless.worker.fragment.FragmentSet",
-          "io.bumpless.worker.fragment.PlanSplitter",
-          "io.bumpless.worker.recovery.",
-          "io.bumpless.worker.region.",
-          "io.bumpless.worker.rehearsal.",
-          "io.bumpless.worker.replica.Replica",
-          "io.bumpless.worker.replica.RevisionChain",
-          "io.bumpless.worker.snapshot.Checkpoint",
-          "io.bumpless.worker.statistics.WorkerStatistics",
-          "io.bumpless.worker.transfer.",
-          "java.lang.classfile.",
-          "jdk.internal.classfile.",
-          "org.apache.ratis.");
+  record Selection(List<String> baselinePrefixes, List<String> optimizedPrefixes) {}
+
+  /** Components can be in any package and use any part of the JDK, so other code is optimized. */
+  static final Selection CYCLE_PATH =
+      new Selection(
+          List.of(
+              "io.bumpless.engine.Rehearsal",
+              "io.bumpless.engine.loader.",
+              "io.bumpless.engine.rehearsal.",
+              "io.bumpless.engine.state.ImageHeader",
+              "io.bumpless.gateway.Gateway::create",
+              "io.bumpless.gateway.Gateway::sendStatus",
+              "io.bumpless.gateway.delivery.log.Segment",
+              "io.bumpless.gateway.delivery.session.BlockReplies",
+              "io.bumpless.model.",
+              "io.bumpless.protocol.",
+              "io.bumpless.runtime.cluster.",
+              "io.bumpless.runtime.transfer.",
+              "io.bumpless.stream.RouteIndex",
+              "io.bumpless.stream.StreamHub::handleControl",
+              "io.bumpless.stream.SubscriptionSet",
+              "io.bumpless.worker.",
+              "java.lang.classfile.",
+              "java.nio.file.",
+              "jdk.internal.classfile.",
+              "sun.nio.fs."),
+          List.of(
+              "io.bumpless.engine.loader.support.",
+              "io.bumpless.protocol.SealRecord",
+              "io.bumpless.protocol.codec.Byte",
+              "io.bumpless.protocol.codec.ScalarFormat",
+              "io.bumpless.protocol.substation.",
+              "io.bumpless.worker.Worker::finishTurn",
+              "io.bumpless.worker.fragment.Fragment::",
+              "io.bumpless.worker.fragment.FragmentInputs",
+              "io.bumpless.worker.fragment.FragmentOutputs",
+              "io.bumpless.worker.fragment.Program",
+              "io.bumpless.worker.replica.HistoryLog",
+              "io.bumpless.worker.replica.OutputLog::",
+              "io.bumpless.worker.scheduling.JobScheduler",
+              "io.bumpless.worker.statistics.FragmentStatistics"));
+
+  /** Planning computes for seconds, and the ciphers and digests of uploads need intrinsics. */
+  static final Selection MANAGER =
+      new Selection(
+          List.of(""),
+          List.of(
+              "com.sun.crypto.",
+              "io.bumpless.model.analysis.",
+              "io.bumpless.model.placement.",
+              "java.util.zip.",
+              "sun.security."));
 
   private CompilerOptions() {}
 
-  /**
-   * Returns the options for both compilers. The optimizing one gives up on a method that exceeds
-   * its node limit. A file of compiler directives could exclude it too, but every launcher would
-   * need that file's path.
-   */
-  static List<String> listTieredOptions() {
+  /** Returns the options with which {@code role} uses both compilers. */
+  static List<String> listTieredOptions(NodeRole role) {
+    Selection selection = role == NodeRole.MANAGER ? MANAGER : CYCLE_PATH;
     List<String> options = new ArrayList<>(INLINING_LIMITS);
     options.add("-XX:CompileCommand=quiet");
-    for (String prefix : BASELINE_PREFIXES) {
-      options.add("-XX:CompileCommand=MaxNodeLimit," + prefix + "*::*,1");
+    // The last command that matches a method applies.
+    for (String prefix : selection.baselinePrefixes()) {
+      options.add(formatNodeLimit(prefix, EXCLUDING_NODE_LIMIT));
+    }
+    for (String prefix : selection.optimizedPrefixes()) {
+      options.add(formatNodeLimit(prefix, DEFAULT_NODE_LIMIT));
     }
     return options;
+  }
+
+  /** A file of compiler directives would do the same, but every launcher would need its path. */
+  private static String formatNodeLimit(String prefix, int nodeCount) {
+    String pattern = prefix + (prefix.contains("::") ? "*" : "*::*");
+    return "-XX:CompileCommand=MaxNodeLimit," + pattern + "," + nodeCount;
   }
 }

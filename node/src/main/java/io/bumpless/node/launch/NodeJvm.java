@@ -88,7 +88,7 @@ public final class NodeJvm {
     options.addAll(
         isSharingCores(sameRoleCount)
             ? CompilerOptions.BASELINE_ONLY
-            : CompilerOptions.listTieredOptions());
+            : CompilerOptions.listTieredOptions(role));
     options.add("-Xms" + getHeapMib(role, sameRoleCount) + "m");
     if (role == NodeRole.MANAGER) {
       // The young generation grows until the plan of a large network fits it. With one thread,

@@ -1,4 +1,5 @@
 package io.bumpless.node.launch;
+import io.bumpless.node.launch.CompilerOptions.Selection;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,9 +15,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class CompilerOptionsTest {
-  /** The JVM ignores a pattern that a renaming has left without a class. */
+  /** The JVM ignores a pattern that a renaming has left without a match. */
   @Test
-  void eachOwnPrefixMatchesAClass() throws IOException {
+  void eachOwnPrefixMatchesCode() throws IOException {
     List<String> classNames = new ArrayList<>();
     for (String entry : System.getProperty("java.class.path").split(File.pathSeparator, -1)) {
       Path path = Path.of(entry);
@@ -28,9 +29,21 @@ class CompilerOptionsTest {
         }
       }
     }
-    assertThat(CompilerOptions.BASELINE_PREFIXES)
-        .filteredOn(prefix -> prefix.startsWith("io.bumpless."))
-        .allMatch(prefix -> classNames.stream().anyMatch(name -> name.startsWith(prefix)));
+    for (Selection selection : List.of(CompilerOptions.CYCLE_PATH, CompilerOptions.MANAGER)) {
+      assertThat(Stream.of(selection.baselinePrefixes(), selection.optimizedPrefixes()).flatMap(List::stream))
+          .filteredOn(prefix -> prefix.startsWith("io.bumpless."))
+          .allSatisfy(prefix -> checkPrefix(prefix, classNames));
+    }
+  }
+
+  private static void checkPrefix(String prefix, List<String> classNames) throws ClassNotFoundException {
+    String[] parts = prefix.split("::", -1);
+    if (parts.length == 1) {
+      assertThat(classNames.stream().filter(name -> name.startsWith(prefix))).isNotEmpty();
+    } else {
+      assertThat(Class.forName(parts[0]).getDeclaredMethods())
+          .anyMatch(method -> method.getName().startsWith(parts[1]));
+    }
   }
 
   private static List<String> listClassNames(Path root) throws IOException {
