@@ -96,6 +96,7 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Allocation on the cycle path](cycle-path-allocation.md)
 - [JVM options and thread priorities of a node](node-jvm-options.md)
 - [The optimizing compiler in every role](trained-compiler.md)
+- [Which code the optimizing compiler takes](optimized-code.md)
 - [Slices and overload in the substation client](client-overload.md)
 - [Refusing the inputs that overload a gateway](load-shedding.md)
 - [Parallel tests](parallel-tests.md)

@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Builds the frames of one subscriber's list of streams from this node's publications.
  *
- * <p>It remembers where the values were, as runs of slots, and how many runs of the awaited tick have
- * arrived. So the work for a frame is proportional to its runs, of which most frames have one.
+ * <p>It remembers where the values were, as runs of slots, and how many runs of the awaited tick
+ * have arrived. So the work for a frame is proportional to its runs, of which most frames have one.
  */
 final class FrameAssembler {
   /** Adjacent slots whose values were last found in adjacent slots of one publication. */

@@ -94,7 +94,8 @@ final class TickStarter {
     long tick = nextTick;
     TickInputs inputs = sources.collector().getInputs(tick);
     boolean isResolved = areResolved(tick);
-    if (!time.hasExpired(tick, timing, expiryUs, nowNs) && !(isResolved && hasBegun(inputs, timing, expiryUs))) {
+    if (!time.hasExpired(tick, timing, expiryUs, nowNs)
+        && !(isResolved && hasBegun(inputs, timing, expiryUs))) {
       return false;
     }
     int groupId = timeline.getPlan().groupId();
@@ -106,7 +107,10 @@ final class TickStarter {
             .createRecord(tick)
             .withPart(sources.links().hasLinks(tick) ? Part.SENSORS : Part.WHOLE);
     SealRecord entries = sources.entries().takeEntries(tick, nowNs);
-    long rangeEndTick = sealed.isEmpty() ? findRangeEndTick(time.findExpiredEndTick(timing, expiryUs, nowNs)) : tick;
+    long rangeEndTick =
+        sealed.isEmpty()
+            ? findRangeEndTick(time.findExpiredEndTick(timing, expiryUs, nowNs))
+            : tick;
     boolean isComplete = isResolved && accepted.getPresentCount() == inputs.getPresentCount();
     if (entries != null) {
       consensus.startInstance(

@@ -1,8 +1,8 @@
 package io.bumpless.node.launch;
-import io.bumpless.node.launch.CompilerOptions.Selection;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bumpless.node.launch.CompilerOptions.Selection;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.FileSystem;
@@ -30,13 +30,16 @@ class CompilerOptionsTest {
       }
     }
     for (Selection selection : List.of(CompilerOptions.CYCLE_PATH, CompilerOptions.MANAGER)) {
-      assertThat(Stream.of(selection.baselinePrefixes(), selection.optimizedPrefixes()).flatMap(List::stream))
+      assertThat(
+              Stream.of(selection.baselinePrefixes(), selection.optimizedPrefixes())
+                  .flatMap(List::stream))
           .filteredOn(prefix -> prefix.startsWith("io.bumpless."))
           .allSatisfy(prefix -> checkPrefix(prefix, classNames));
     }
   }
 
-  private static void checkPrefix(String prefix, List<String> classNames) throws ClassNotFoundException {
+  private static void checkPrefix(String prefix, List<String> classNames)
+      throws ClassNotFoundException {
     String[] parts = prefix.split("::", -1);
     if (parts.length == 1) {
       assertThat(classNames.stream().filter(name -> name.startsWith(prefix))).isNotEmpty();

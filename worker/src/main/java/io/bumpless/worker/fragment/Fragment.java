@@ -390,7 +390,13 @@ public final class Fragment extends Job {
         return false;
       }
     }
-    program = new Program(services.environment().clock(), services.hub().getBufferPool(), revisions, inputs, nextTick);
+    program =
+        new Program(
+            services.environment().clock(),
+            services.hub().getBufferPool(),
+            revisions,
+            inputs,
+            nextTick);
     isLive = areReplicasLive();
     cursor =
         services.watchList().openCursor(getReplicas(), host.getPlan().regionId(), nextTick, isLive);

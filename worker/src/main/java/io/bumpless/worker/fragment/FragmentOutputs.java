@@ -1,7 +1,7 @@
 package io.bumpless.worker.fragment;
-import io.bumpless.stream.FrameBufferPool;
 
 import io.bumpless.stream.Frame;
+import io.bumpless.stream.FrameBufferPool;
 import io.bumpless.stream.FrameBuilder;
 import io.bumpless.worker.replica.OutputLog;
 import io.bumpless.worker.replica.OutputLogs;

@@ -1,5 +1,4 @@
 package io.bumpless.worker.fragment;
-import io.bumpless.stream.FrameBufferPool;
 
 import static java.util.Objects.requireNonNull;
 
@@ -13,6 +12,7 @@ import io.bumpless.model.Value;
 import io.bumpless.model.ValueKind;
 import io.bumpless.runtime.Clock;
 import io.bumpless.stream.Frame;
+import io.bumpless.stream.FrameBufferPool;
 import io.bumpless.stream.FrameBuilder;
 import io.bumpless.worker.replica.HistoryLog;
 import io.bumpless.worker.replica.Replica;
@@ -73,7 +73,12 @@ final class Program implements Runnable {
    * Takes over the histories and statistics of the replicas from {@code firstTick} on. Each of
    * {@code revisions} must own its replica's state.
    */
-  Program(Clock clock, FrameBufferPool bufferPool, List<ReplicaRevision> revisions, FragmentInputs inputs, long firstTick) {
+  Program(
+      Clock clock,
+      FrameBufferPool bufferPool,
+      List<ReplicaRevision> revisions,
+      FragmentInputs inputs,
+      long firstTick) {
     this.clock = clock;
     this.bufferPool = bufferPool;
     wiring = inputs.wiring;
