@@ -1,5 +1,6 @@
 package io.bumpless.engine;
 
+import io.bumpless.engine.memory.Words;
 import io.bumpless.engine.state.Backoff;
 import io.bumpless.engine.state.FrozenTables;
 import io.bumpless.engine.state.ImageHeader;
@@ -132,6 +133,15 @@ public final class State implements AutoCloseable {
    */
   public boolean migrateWrites() {
     return tables.notifyObservers();
+  }
+
+  /**
+   * Inverts a bit of the first table as faulty memory would, so no log or observer learns of it.
+   */
+  public void flipBit(long bitIndex) {
+    Words words = tables.getTable(0).getWords();
+    long wordIndex = bitIndex / Long.SIZE;
+    words.set(wordIndex, words.get(wordIndex) ^ (1L << (bitIndex % Long.SIZE)));
   }
 
   /** Frees the memory once no snapshot, migration or rehearsal reads it. */

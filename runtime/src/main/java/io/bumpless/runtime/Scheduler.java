@@ -23,6 +23,10 @@ public interface Scheduler {
     /** Snapshot files and other large I/O, at the lowest priority. */
     DISK,
 
+    /** Reading the snapshots that stopped replicas wait for, at the priority of the compiler. */
+    RESTORE_READ,
+    /** Building the states of those replicas, at the same priority. */
+    RESTORE_FILL,
     /** Summarizing, storing and reading the trace, at a low priority. */
     TRACE,
     /**

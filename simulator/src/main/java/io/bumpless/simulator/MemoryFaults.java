@@ -13,6 +13,7 @@ import io.bumpless.sdk.Table;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Flips bits in one worker: in its probes' states, and in the frames that it receives or sends. */
 final class MemoryFaults {
@@ -32,6 +33,8 @@ final class MemoryFaults {
 
   private enum Target {
     STATE,
+    /** Unlike a wrong write of a step, this enters no delta. */
+    STORED_BIT,
     RECEIVED_FRAME,
     SENT_FRAME
   }
@@ -57,22 +60,19 @@ final class MemoryFaults {
         () -> {
           switch (target) {
             case STATE -> testbed.simulation.getNode(worker).execute(this::corruptState);
+            case STORED_BIT -> testbed.simulation.getNode(worker).execute(this::corruptStoredBit);
             case RECEIVED_FRAME -> isReceivedFlipDue = true;
             case SENT_FRAME -> isSentFlipDue = true;
           }
         });
   }
 
-  /** Flips one bit of a running state, if the worker has any. */
+  /** Makes a step flip one bit of a running state, if the worker has any. */
   void corruptState() {
-    List<State> states =
-        testbed.cluster.getWorker(worker).listIdleStates().stream()
-            .filter(state -> state.getSizeBytes() > 0)
-            .toList();
-    if (states.isEmpty()) {
+    State state = chooseState();
+    if (state == null) {
       return;
     }
-    State state = states.get(random.nextInt(states.size()));
     long bitIndex = random.nextLong(Byte.SIZE * state.getSizeBytes());
     for (int format = 0; format < NetworkGenerator.STATE_FORMAT_COUNT; format++) {
       Instance writer =
@@ -83,6 +83,23 @@ final class MemoryFaults {
         recordFlip(Target.STATE, "bit " + bitIndex + " of " + state.getSizeBytes() + " bytes");
       }
     }
+  }
+
+  private void corruptStoredBit() {
+    State state = chooseState();
+    if (state != null) {
+      long bitIndex = random.nextLong(Byte.SIZE * state.getSizeBytes());
+      state.flipBit(bitIndex);
+      recordFlip(Target.STORED_BIT, "bit " + bitIndex + " of " + state.getSizeBytes() + " bytes");
+    }
+  }
+
+  private @Nullable State chooseState() {
+    List<State> states =
+        testbed.cluster.getWorker(worker).listIdleStates().stream()
+            .filter(state -> state.getSizeBytes() > 0)
+            .toList();
+    return states.isEmpty() ? null : states.get(random.nextInt(states.size()));
   }
 
   private boolean corruptFrames(String sender, String receiver, Message message) {

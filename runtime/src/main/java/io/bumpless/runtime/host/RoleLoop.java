@@ -73,6 +73,7 @@ final class RoleLoop implements Scheduler {
           switch (lane) {
             case LOG -> ThreadPriority.URGENT;
             case CONTROL -> ThreadPriority.MEDIUM;
+            case RESTORE_READ, RESTORE_FILL -> ThreadPriority.MEDIUM;
             case COMPUTE, TRACE -> ThreadPriority.LOW;
             case BULK, DISK, OVERRUN -> ThreadPriority.LOWEST;
           };

@@ -34,7 +34,7 @@ final class CutLoad extends StateLoad {
 
   /** Each replica must be {@link #isLoadable}. */
   CutLoad(ReplicaServices services, List<Replica> replicas, Consumer<Boolean> onEnd) {
-    super(services, replicas, onEnd);
+    super(services, replicas, Scheduler.Lane.RESTORE_FILL, onEnd);
     for (Replica replica : replicas) {
       replica.startLoading(replica.getReplayTick());
       TransferMessage.Selector image = replica.getPlan().baseImage();
@@ -130,7 +130,9 @@ final class CutLoad extends StateLoad {
           services
               .pacer()
               .submit(
-                  Scheduler.Lane.BULK,
+                  replica.getNextTick() == Replica.UNKNOWN_TICK
+                      ? Scheduler.Lane.BULK
+                      : Scheduler.Lane.RESTORE_FILL,
                   () -> advanceBuilder(builder),
                   next -> continueInitialization(replica, next));
       case Outcome.Failure<StateBuilder>(String reason) -> {

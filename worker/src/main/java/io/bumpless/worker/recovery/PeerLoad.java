@@ -2,6 +2,7 @@ package io.bumpless.worker.recovery;
 
 import io.bumpless.engine.State;
 import io.bumpless.protocol.StreamRoute;
+import io.bumpless.runtime.Scheduler;
 import io.bumpless.worker.replica.RecoveryPath;
 import io.bumpless.worker.replica.Replica;
 import io.bumpless.worker.replica.ReplicaServices;
@@ -26,7 +27,7 @@ final class PeerLoad extends StateLoad {
       long tick,
       Consumer<Runnable> betweenTicks,
       Consumer<Boolean> onEnd) {
-    super(services, replicas, onEnd);
+    super(services, replicas, Scheduler.Lane.BULK, onEnd);
     this.tick = tick;
     this.betweenTicks = betweenTicks;
     List<Integer> streamIds = replicas.stream().map(Replica::getStreamId).toList();

@@ -3,6 +3,7 @@ package io.bumpless.worker.recovery;
 import io.bumpless.engine.State;
 import io.bumpless.engine.StateBuilder;
 import io.bumpless.protocol.WorkerReport;
+import io.bumpless.runtime.Scheduler;
 import io.bumpless.worker.replica.Replica;
 import io.bumpless.worker.replica.ReplicaServices;
 import io.bumpless.worker.replica.ReplicaState;
@@ -28,16 +29,25 @@ abstract class StateLoad {
   final ReplicaServices services;
   final List<Replica> replicas;
 
+  private final Scheduler.Lane lane;
   private final Consumer<Boolean> onEnd;
   private final Map<Replica, State> states = new LinkedHashMap<>();
   private final List<Sink> sinks = new ArrayList<>();
   private final long startNs;
   private boolean isEnded;
 
-  /** {@code onEnd} learns whether the states were installed. */
-  StateLoad(ReplicaServices services, List<Replica> replicas, Consumer<Boolean> onEnd) {
+  /**
+   * Downloads fill the states on {@code lane}. {@code onEnd} learns whether the states were
+   * installed.
+   */
+  StateLoad(
+      ReplicaServices services,
+      List<Replica> replicas,
+      Scheduler.Lane lane,
+      Consumer<Boolean> onEnd) {
     this.services = services;
     this.replicas = replicas;
+    this.lane = lane;
     this.onEnd = onEnd;
     startNs = services.environment().clock().getMonotonicNs();
   }
@@ -115,11 +125,10 @@ abstract class StateLoad {
     long sizeBytes = states.values().stream().mapToLong(State::getSizeBytes).sum();
     if (sizeBytes >= MIN_LOGGED_BYTES) {
       LOGGER.info(
-          "{} has loaded {} MiB of state in {} ms; the next tick is {}",
+          "{} has loaded {} MiB of state in {} ms",
           getClass().getSimpleName(),
           sizeBytes >> 20,
-          (services.environment().clock().getMonotonicNs() - startNs) / 1_000_000,
-          replicas.getFirst().getNextTick());
+          (services.environment().clock().getMonotonicNs() - startNs) / 1_000_000);
     }
   }
 
@@ -129,6 +138,11 @@ abstract class StateLoad {
     Sink(List<Replica> targets) {
       super(services.environment().scheduler());
       this.targets = targets;
+    }
+
+    @Override
+    public Scheduler.Lane getLane() {
+      return lane;
     }
 
     @Override

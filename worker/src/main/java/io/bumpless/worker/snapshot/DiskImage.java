@@ -1,6 +1,5 @@
 package io.bumpless.worker.snapshot;
 
-import io.bumpless.runtime.Scheduler;
 import io.bumpless.runtime.Storage;
 import java.util.List;
 
@@ -20,11 +19,6 @@ public interface DiskImage extends SnapshotImage {
 
   /** Returns the layer that was read last, which is the corrupt one after a failed read. */
   Layer getLastReadLayer();
-
-  @Override
-  default Scheduler.Lane getLane() {
-    return Scheduler.Lane.DISK;
-  }
 
   @Override
   default void release(long offset) {}

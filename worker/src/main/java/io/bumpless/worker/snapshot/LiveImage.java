@@ -1,7 +1,6 @@
 package io.bumpless.worker.snapshot;
 
 import io.bumpless.engine.Snapshot;
-import io.bumpless.runtime.Scheduler;
 import java.nio.ByteBuffer;
 
 /** A snapshot of a running replica, which keeps stepping while this is read. */
@@ -33,11 +32,6 @@ public final class LiveImage implements SnapshotImage {
   @Override
   public long getSizeBytes() {
     return snapshot.getSizeBytes();
-  }
-
-  @Override
-  public Scheduler.Lane getLane() {
-    return Scheduler.Lane.BULK;
   }
 
   @Override

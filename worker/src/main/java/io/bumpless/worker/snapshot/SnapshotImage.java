@@ -1,9 +1,8 @@
 package io.bumpless.worker.snapshot;
 
-import io.bumpless.runtime.Scheduler;
 import java.io.IOException;
 
-/** The bytes of one component's state after one tick, in memory or on disk. */
+/** The bytes of one component's state after one tick, in memory or on disk, for one lane. */
 public interface SnapshotImage {
 
   /** Reads start at multiples of this, and end at one or at the end of the image. */
@@ -14,9 +13,6 @@ public interface SnapshotImage {
   long getTick();
 
   long getSizeBytes();
-
-  /** Returns the lane on which {@link #read}, {@link #release} and {@link #close} run. */
-  Scheduler.Lane getLane();
 
   /**
    * Copies {@code length} bytes from {@code offset} to {@code target}. Returns false if they are

@@ -7,6 +7,7 @@ import io.bumpless.protocol.StateOperation;
 import io.bumpless.protocol.StateResult;
 import io.bumpless.protocol.api.StateExport;
 import io.bumpless.runtime.Environment;
+import io.bumpless.runtime.Scheduler;
 import io.bumpless.worker.scheduling.Pacer;
 import java.io.IOException;
 import java.time.Duration;
@@ -139,7 +140,7 @@ final class StateExporter {
     } else if (file == null) {
       onResult.accept(new StateResult.Refused("export " + exportId + " is not ready"));
     } else {
-      pacer.submit(file.getLane(), () -> readPart(file, offset), onResult);
+      pacer.submit(Scheduler.Lane.DISK, () -> readPart(file, offset), onResult);
     }
   }
 
@@ -149,7 +150,7 @@ final class StateExporter {
 
       store.deleteSavedState(SavedStateId.ofExport(exportId));
       if (export.file != null) {
-        environment.scheduler().execute(export.file.getLane(), export.file::close, () -> {});
+        environment.scheduler().execute(Scheduler.Lane.DISK, export.file::close, () -> {});
       }
     }
     return new StateResult.Completed(new byte[0]);

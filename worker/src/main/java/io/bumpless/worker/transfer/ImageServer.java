@@ -122,7 +122,8 @@ public final class ImageServer {
       addReader(shared, sender, request);
       return;
     }
-    Upload upload = new Upload(environment, pacer, streamIds.size(), List.of());
+    Upload upload =
+        new Upload(environment, pacer, Scheduler.Lane.BULK, streamIds.size(), List.of());
     waitingUploads.put(key, upload);
     addReader(upload, sender, request);
     for (int index = 0; index < streamIds.size() && !upload.isClosed(); index++) {
@@ -165,7 +166,13 @@ public final class ImageServer {
     }
     Upload upload =
         new Upload(
-            environment, pacer, images.size(), images.stream().map(DiskImage::getDigest).toList());
+            environment,
+            pacer,
+            sender.equals(environment.nodeName())
+                ? Scheduler.Lane.RESTORE_READ
+                : Scheduler.Lane.DISK,
+            images.size(),
+            images.stream().map(DiskImage::getDigest).toList());
     addReader(upload, sender, request);
     for (int index = 0; index < images.size(); index++) {
       upload.setImage(index, images.get(index));

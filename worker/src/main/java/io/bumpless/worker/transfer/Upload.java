@@ -40,6 +40,7 @@ final class Upload {
 
   private final Environment environment;
   private final Pacer pacer;
+  private final Scheduler.Lane lane;
   private final @Nullable SnapshotImage[] images;
   private final List<Reader> readers = new ArrayList<>();
   private @Nullable BlockMap blocks;
@@ -48,10 +49,16 @@ final class Upload {
   private int missingImageCount;
   private boolean isClosed;
 
-  /** {@code digests} is empty if they must be computed. */
-  Upload(Environment environment, Pacer pacer, int imageCount, List<Integer> digests) {
+  /** The images are read on {@code lane}. {@code digests} is empty if they must be computed. */
+  Upload(
+      Environment environment,
+      Pacer pacer,
+      Scheduler.Lane lane,
+      int imageCount,
+      List<Integer> digests) {
     this.environment = environment;
     this.pacer = pacer;
+    this.lane = lane;
     this.digests = digests;
     images = new SnapshotImage[imageCount];
     missingImageCount = imageCount;
@@ -136,7 +143,7 @@ final class Upload {
     byte[] chunk =
         ChunkArrays.acquireArray(blocks.countBytes(request.firstBlock(), request.endBlock()));
     pacer.submit(
-        getLane(),
+        lane,
         () -> readParts(parts, chunk),
         corrupt -> {
           if (corrupt.isPresent()) {
@@ -160,7 +167,7 @@ final class Upload {
       environment
           .scheduler()
           .execute(
-              getLane(),
+              lane,
               () -> parts.forEach(part -> getImage(part.imageIndex()).release(part.length())),
               () -> {});
     }
@@ -183,7 +190,7 @@ final class Upload {
     int firstBlock = digestedBlockCount;
     int endBlock = map.findEndBlock(firstBlock, DIGEST_SLICE_BLOCKS * SnapshotImage.BLOCK_BYTES);
     pacer.submit(
-        getLane(),
+        lane,
         () -> {
           byte[] block = ChunkArrays.acquireArray(SnapshotImage.BLOCK_BYTES);
           for (int index = firstBlock; index < endBlock; index++) {
@@ -218,15 +225,11 @@ final class Upload {
   }
 
   private void closeImage(SnapshotImage image) {
-    environment.scheduler().execute(image.getLane(), image::close, () -> {});
+    environment.scheduler().execute(lane, image::close, () -> {});
   }
 
   private void sendReply(Reader reader, TransferMessage.Reply reply) {
     environment.transport().send(reader.worker, Transport.TrafficClass.BULK, reply);
-  }
-
-  private Scheduler.Lane getLane() {
-    return getImage(0).getLane();
   }
 
   private SnapshotImage getImage(int index) {

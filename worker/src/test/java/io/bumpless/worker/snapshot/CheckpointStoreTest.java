@@ -7,7 +7,6 @@ import io.bumpless.protocol.Message;
 import io.bumpless.protocol.TransferMessage;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Role;
-import io.bumpless.runtime.Scheduler;
 import io.bumpless.runtime.simulation.SimulatedNode;
 import io.bumpless.runtime.simulation.Simulation;
 import io.bumpless.worker.scheduling.Pacer;
@@ -152,11 +151,6 @@ class CheckpointStoreTest {
     @Override
     public long getSizeBytes() {
       return 32 << 20;
-    }
-
-    @Override
-    public Scheduler.Lane getLane() {
-      return Scheduler.Lane.DISK;
     }
 
     @Override

@@ -216,10 +216,12 @@ class IncrementalSnapshotTest {
   @Test
   void compactionFindsCorruptMemoryAndKeepsTheChain() throws IOException {
     try (ChainFixture fixture = createStoredFixture(1)) {
+      // The first block of an image is read for each delta, because it holds the header.
+      fixture.runStep(tables -> tables.getFirst().grow(SnapshotImage.BLOCK_BYTES / 2));
       fixture.writeCut();
       assertThat(fixture.corruptTicks).isEmpty();
       byte[] expected = StateImages.copyImage(fixture.state);
-      flipWordInMemory(fixture);
+      fixture.state.flipBit(Byte.SIZE * 2L * SnapshotImage.BLOCK_BYTES);
 
       fixture.writeCut();
 
@@ -287,14 +289,6 @@ class IncrementalSnapshotTest {
             tables.get(1).setLong(random.nextInt(WORD_COUNT), 0, random.nextLong());
           }
         });
-  }
-
-  /** Writes a word while no log records it, and then starts an empty log. */
-  private static void flipWordInMemory(ChainFixture fixture) {
-    long historyHash = fixture.state.getHistoryHash();
-    fixture.runStep(tables -> tables.get(1).setLong(WORD_COUNT / 2, 0, 0));
-    fixture.state.setHistoryHash(historyHash);
-    fixture.state.startWriteLog(STATE_BYTES);
   }
 
   private void runRandomSteps(ChainFixture fixture) {

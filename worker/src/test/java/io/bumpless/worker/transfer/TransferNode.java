@@ -4,7 +4,6 @@ import io.bumpless.protocol.Message;
 import io.bumpless.protocol.TransferMessage;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Role;
-import io.bumpless.runtime.Scheduler;
 import io.bumpless.worker.scheduling.Pacer;
 import io.bumpless.worker.snapshot.CheckpointStore;
 import io.bumpless.worker.snapshot.SnapshotImage;
@@ -116,11 +115,6 @@ final class TransferNode implements Role, LiveStates {
     @Override
     public long getSizeBytes() {
       return state.length;
-    }
-
-    @Override
-    public Scheduler.Lane getLane() {
-      return Scheduler.Lane.BULK;
     }
 
     @Override
