@@ -108,7 +108,7 @@ public final class Leader {
     long startNs = context.environment().clock().getMonotonicNs();
     Layout layout = findCurrentLayout().orElseGet(this::findLastLayout);
     if (wasLastLayoutUsable) {
-      changes.advance(layout);
+      changes.advance(layout, maintainer.isWaitingForChanges());
     }
     long durationNs = context.environment().clock().getMonotonicNs() - startNs;
     if (durationNs > SLOW_ADVANCE_NS) {

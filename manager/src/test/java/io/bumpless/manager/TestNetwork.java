@@ -48,6 +48,25 @@ final class TestNetwork {
     addComponent("control-" + region, "filter-" + region);
   }
 
+  /**
+   * Makes one region of all: filter-N, estimator-N, hub, area-N and control-N are a chain, and hub
+   * is common.
+   */
+  void connectRegions() {
+    List<String> estimators = new ArrayList<>();
+    for (int region = 0; region < substations.size(); region++) {
+      estimators.add("estimator-" + region);
+      addComponent(estimators.getLast(), "filter-" + region);
+      addComponent("area-" + region, "hub");
+      getComponent("control-" + region).inputs = List.of("area-" + region);
+      substations.put(
+          "sub-" + region,
+          new SubstationSpec("sub-" + region, "control-" + region, "group-" + region));
+    }
+    addComponent("hub", "");
+    getComponent("hub").inputs = estimators;
+  }
+
   void removeRegion(int region) {
     substations.remove("sub-" + region);
     components.remove("filter-" + region);

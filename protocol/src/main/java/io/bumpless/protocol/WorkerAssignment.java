@@ -247,17 +247,20 @@ public record WorkerAssignment(
    *
    * @param groupIds input groups that can tell its activation tick, each as a stream of its own
    *     identifier
-   * @param rehearsedStreamIds the new and changed components, the unchanged ones between them, and
-   *     their direct consumers
+   * @param rehearsedStreamIds the new and changed components and all downstream of them, and the
+   *     paths to those from the edits of earlier epochs that are not applied yet
    * @param downstreamIds the unchanged ones among them from which no path leads to a changed one
+   * @param lastActivationTick that of the region's last applied change, whose live values the
+   *     rehearsal needs
    */
   public record Preparation(
       long epoch,
       List<Integer> groupIds,
       List<Integer> rehearsedStreamIds,
-      @Since(3) List<Integer> downstreamIds) {
+      @Since(3) List<Integer> downstreamIds,
+      long lastActivationTick) {
     public Preparation(long epoch, List<Integer> groupIds, List<Integer> rehearsedStreamIds) {
-      this(epoch, groupIds, rehearsedStreamIds, List.of());
+      this(epoch, groupIds, rehearsedStreamIds, List.of(), 0);
     }
   }
 }

@@ -88,7 +88,8 @@ class ConcurrentPreparationTest {
                 epoch,
                 List.of(GROUP),
                 List.of(component.streamId(), DOWNSTREAM),
-                List.of(DOWNSTREAM)));
+                List.of(DOWNSTREAM),
+                0));
       }
     }
     var region =

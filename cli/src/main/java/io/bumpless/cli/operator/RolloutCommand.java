@@ -15,7 +15,7 @@ import picocli.CommandLine.Parameters;
 /** {@code bumpless rollout}. */
 @Command(
     name = "rollout",
-    description = "Apply a change in waves of regions, and stop at the first defect.",
+    description = "Apply a change in waves of areas, and stop at the first defect.",
     subcommands = {
       RolloutStartCommand.class,
       RolloutCommand.Status.class,

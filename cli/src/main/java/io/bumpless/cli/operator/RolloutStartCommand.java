@@ -43,15 +43,14 @@ final class RolloutStartCommand extends OperatorCommand {
       names = "--waves",
       paramLabel = "COUNT",
       split = ",",
-      description =
-          "The count of regions in each wave; the last repeats. Default: 1,2,4 and so on.")
+      description = "The count of areas in each wave; the last repeats. Default: 1,2,4 and so on.")
   private List<Integer> waveSizes = new ArrayList<>();
 
   @Option(
       names = "--first",
-      paramLabel = "REGION",
+      paramLabel = "AREA",
       split = ",",
-      description = "Regions that go first, in this order.")
+      description = "Regions or areas that go first, in this order.")
   private List<String> firstRegions = new ArrayList<>();
 
   @Option(names = "--detach", description = "Return once the managers have stored the rollout.")

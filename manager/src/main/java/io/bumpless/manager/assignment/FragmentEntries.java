@@ -23,9 +23,12 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,9 +43,23 @@ final class FragmentEntries {
     }
   }
 
+  /** The components of one fragment in successive epochs. */
+  private static final class OpenFragment {
+    final List<Integer> streamIds;
+    long firstEpoch;
+
+    OpenFragment(List<Integer> streamIds, long firstEpoch) {
+      this.streamIds = streamIds;
+      this.firstEpoch = firstEpoch;
+    }
+  }
+
   private final EntryTable table;
   private final StepGraph steps = new StepGraph(this::recordEdit);
   private final Map<Stage, Set<Integer>> streamIdsByStage = new HashMap<>();
+
+  /** The lists in the plans of each stage. Equal ones are shared, and so compared at once. */
+  private final Map<Stage, Map<List<Integer>, List<Integer>>> listsByStage = new HashMap<>();
 
   /** Only the regions that have several parts in some epoch. */
   private final Map<Integer, ConnectedParts> partsByRegion = new HashMap<>();
@@ -128,6 +145,7 @@ final class FragmentEntries {
   private Contribution createContribution(Stage stage) {
     if (requireNonNull(streamIdsByStage.get(stage)).isEmpty()) {
       streamIdsByStage.remove(stage);
+      listsByStage.remove(stage);
       return Contribution.NONE;
     }
     List<FragmentEntry> entries = new ArrayList<>();
@@ -140,38 +158,62 @@ final class FragmentEntries {
     return Contribution.createFor(stage.hosts(), entries, epochKeys);
   }
 
+  /** An epoch that only swaps versions takes time in proportion to its edits. */
   private List<FragmentPlan> planFragments(Stage stage) {
     ConnectedParts parts = partsByRegion.get(stage.regionId());
+    Map<List<Integer>, List<Integer>> oldLists = listsByStage.getOrDefault(stage, Map.of());
+    Map<List<Integer>, List<Integer>> lists = new HashMap<>();
+    listsByStage.put(stage, lists);
     List<FragmentPlan> plans = new ArrayList<>();
     Map<Integer, Member> members = new HashMap<>();
-    Map<List<Integer>, Long> firstEpochsByFragment = new LinkedHashMap<>();
+    Map<Integer, OpenFragment> fragmentsByStream = new HashMap<>();
+    Map<List<Integer>, OpenFragment> fragments = new LinkedHashMap<>();
     for (Map.Entry<Long, Map<Integer, Member>> edits : collectEdits(stage, parts).entrySet()) {
       long epoch = edits.getKey();
-      boolean isRegrouped = parts != null && parts.getEpochs().contains(epoch);
-      for (Member member : edits.getValue().values()) {
-        Member old =
-            member.revision() == null
-                ? members.remove(member.streamId())
-                : members.put(member.streamId(), member);
-        isRegrouped |= old == null || !hasSameInputs(old, member);
+      Consumer<OpenFragment> endPlan =
+          fragment -> {
+            if (fragment.firstEpoch != epoch) {
+              plans.add(
+                  new FragmentPlan(
+                      fragment.firstEpoch, epoch, -stage.finishUs(), fragment.streamIds));
+              fragment.firstEpoch = epoch;
+            }
+          };
+      edits
+          .getValue()
+          .keySet()
+          .forEach(id -> Optional.ofNullable(fragmentsByStream.get(id)).ifPresent(endPlan));
+      if (applyEdits(members, edits.getValue().values())
+          || (parts != null && parts.getEpochs().contains(epoch))) {
+        Map<List<Integer>, OpenFragment> ended = fragments;
+        fragments = new LinkedHashMap<>();
+        fragmentsByStream.clear();
+        for (List<Integer> sorted : groupMembers(members.values(), parts, epoch)) {
+          List<Integer> streamIds =
+              lists.computeIfAbsent(sorted, _ -> oldLists.getOrDefault(sorted, sorted));
+          OpenFragment fragment =
+              Objects.requireNonNullElse(
+                  ended.remove(streamIds), new OpenFragment(streamIds, epoch));
+          fragments.put(streamIds, fragment);
+          streamIds.forEach(streamId -> fragmentsByStream.put(streamId, fragment));
+        }
+        ended.values().forEach(endPlan);
       }
-      Map<List<Integer>, Long> ended = firstEpochsByFragment;
-      firstEpochsByFragment = new LinkedHashMap<>();
-      for (List<Integer> streamIds :
-          isRegrouped
-              ? groupMembers(members.values(), parts, epoch)
-              : List.copyOf(ended.keySet())) {
-        Long firstEpoch =
-            streamIds.stream().anyMatch(edits.getValue()::containsKey)
-                ? null
-                : ended.remove(streamIds);
-        firstEpochsByFragment.put(streamIds, firstEpoch == null ? epoch : firstEpoch);
-      }
-      ended.forEach(
-          (streamIds, firstEpoch) ->
-              plans.add(new FragmentPlan(firstEpoch, epoch, -stage.finishUs(), streamIds)));
     }
     return plans;
+  }
+
+  /** Returns true if a member comes, goes or gets other inputs. */
+  private static boolean applyEdits(Map<Integer, Member> members, Collection<Member> edits) {
+    boolean isRewired = false;
+    for (Member member : edits) {
+      Member old =
+          member.revision() == null
+              ? members.remove(member.streamId())
+              : members.put(member.streamId(), member);
+      isRewired |= old == null || !hasSameInputs(old, member);
+    }
+    return isRewired;
   }
 
   /** Returns the edits by epoch and stream. Those of the last epoch end every fragment. */

@@ -98,7 +98,8 @@ final class PreparationPlanner {
                           epoch,
                           List.copyOf(watchedIds),
                           rehearsedIdsByWorker.getOrDefault(worker, List.of()),
-                          downstreamIdsByWorker.getOrDefault(worker, List.of()))));
+                          downstreamIdsByWorker.getOrDefault(worker, List.of()),
+                          scope.getLastActivationTick())));
           part.keys().add(Kind.EPOCH.createKey(0, epoch));
           watchedIds.forEach(groupId -> part.keys().add(Kind.ROUTE.createKey(groupId)));
         });

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.bumpless.manager.LeaderContext;
 import io.bumpless.manager.cluster.Layout;
-import io.bumpless.manager.cluster.Observation;
 import io.bumpless.manager.planning.Refusals;
 import io.bumpless.manager.state.Change;
 import io.bumpless.manager.state.LogEntry;
@@ -87,11 +86,8 @@ abstract sealed class ChangeDriver permits PlanningDriver, PreparationDriver, Ac
   final void checkTimeout(Transition transition, String waitReason) {
 
     long overdueNs = getMonotonicNs() - stateStartNs - transition.timeoutUs() * 1000;
-    Observation observation = context.monitor().observe();
     // A new assignment that is on its way would briefly hide the lasting reason.
-    boolean areNodesCurrent =
-        observation.currentNodes().size()
-            == observation.gateways().size() + observation.workers().size();
+    boolean areNodesCurrent = context.monitor().observe().areAllNodesCurrent();
     if (overdueNs > (areNodesCurrent ? 0 : PROPOSAL_RETRY_NS)) {
       abort(
           "preparation timed out after "
@@ -144,7 +140,7 @@ abstract sealed class ChangeDriver permits PlanningDriver, PreparationDriver, Ac
       abort("a change freeze is in force");
     } else if (change.state() != ChangeState.QUEUED
         && context.getState().getDesired().isSuperseded(getTransition())) {
-      propose(new LogEntry.Requeue(getTransition().epoch(), ""));
+      propose(new LogEntry.Requeue(getTransition().epoch()));
     } else {
       takeNextStep(layout);
     }

@@ -4,23 +4,17 @@ import static java.util.Objects.requireNonNull;
 
 import io.bumpless.manager.LeaderContext;
 import io.bumpless.manager.cluster.Layout;
-import io.bumpless.manager.planning.ChangeValidator;
 import io.bumpless.manager.planning.PlanningService;
 import io.bumpless.manager.state.Change;
 import io.bumpless.manager.state.ClusterState;
-import io.bumpless.manager.state.Deployment;
-import io.bumpless.manager.state.DesiredState;
 import io.bumpless.manager.state.LogEntry;
 import io.bumpless.manager.state.Transition;
-import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.GatewayCommand;
 import io.bumpless.protocol.api.ChangeState;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link ChangeDriver} for each unfinished change that waits for no other. */
@@ -28,20 +22,27 @@ public final class ChangeScheduler {
   private final LeaderContext context;
   private final PlanningService planning;
 
-  /** Transitions whose commit this leader has proposed. It may take effect at any time. */
-  private final Set<Long> committingEpochs = new HashSet<>();
+  private final CommitQueue commits;
 
   private Map<String, ChangeDriver> driversById = new LinkedHashMap<>();
   private List<ActivationBatch> batches = List.of();
+  private boolean isYielding;
 
   public ChangeScheduler(LeaderContext context, PlanningService planning) {
     this.context = context;
     this.planning = planning;
+    commits = new CommitQueue(context, planning);
   }
 
-  /** Proposes each step that is due. {@code layout} is the newest that has been built, if any. */
-  public void advance(@Nullable Layout layout) {
+  /**
+   * Proposes each step that is due.
+   *
+   * @param isResolutionWaiting a single change goes on all the same, because it may be the remedy
+   * @param layout the newest that has been built, if any.
+   */
+  public void advance(@Nullable Layout layout, boolean isResolutionWaiting) {
     ClusterState state = context.getState();
+    isYielding = isResolutionWaiting && state.getChanges().getUnfinished().size() > 1;
     if (!ActivationBatch.createAll(state.getCommittedTransitions()).equals(batches)) {
       requestActivations();
     }
@@ -80,33 +81,17 @@ public final class ChangeScheduler {
     if (transition.isDeferred()) {
       context.propose(approval);
     } else {
-      proposeCommit(transition, approval);
+      commits.addCommit(transition, approval);
     }
   }
 
-  /**
-   * Proposes {@code commit}, or rolls {@code transition} back if it is invalid together with the
-   * changes that were committed first.
-   */
-  void proposeCommit(Transition transition, LogEntry commit) {
-    DesiredState desired = context.getState().getDesired();
-    context
-        .getState()
-        .getCommittedTransitions()
-        .forEach(other -> committingEpochs.add(other.epoch()));
-    committingEpochs.retainAll(desired.transitions().stream().map(Transition::epoch).toList());
-    List<String> errors =
-        committingEpochs.add(transition.epoch()) ? validateCommits(transition) : List.of();
-    if (errors.isEmpty()) {
-      context.propose(commit);
-    } else {
-      committingEpochs.remove(transition.epoch());
-      context.propose(
-          new LogEntry.Abort(
-              transition.changeId(),
-              "after a concurrent change, " + errors.getFirst(),
-              context.createOrigin(LogEntry.Origin.MANAGER)));
-    }
+  CommitQueue getCommits() {
+    return commits;
+  }
+
+  /** Returns true if {@code change} must not be placed or committed now. A revert always may. */
+  boolean isSuspended(Change change) {
+    return isYielding && !change.isRevert();
   }
 
   /** Returns the batch that {@code transition} is the first of, if any. */
@@ -156,24 +141,5 @@ public final class ChangeScheduler {
         : change.isCommitted()
             ? new ActivationDriver(context, this, change)
             : new PreparationDriver(context, this, change);
-  }
-
-  private List<String> validateCommits(Transition added) {
-    ClusterState state = context.getState();
-    Deployment deployment = state.getDesired().deployment();
-    if (committingEpochs.size() == 1 && added.baseEpoch() == deployment.getEpoch().number()) {
-      return List.of();
-    }
-    for (Transition transition : state.getDesired().transitions()) {
-      if (committingEpochs.contains(transition.epoch())) {
-        Change change = requireNonNull(state.getChanges().find(transition.changeId()));
-        deployment =
-            deployment.merge(
-                transition,
-                Epoch.NOT_ACTIVATED,
-                requireNonNull(state.resolveNetwork(change, deployment.network())));
-      }
-    }
-    return ChangeValidator.validateMerged(deployment);
   }
 }

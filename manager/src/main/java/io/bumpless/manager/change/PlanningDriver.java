@@ -168,7 +168,7 @@ final class PlanningDriver extends ChangeDriver {
   }
 
   private void startPlacement(Inspected result) {
-    if (scheduler.isPlacing()) {
+    if (scheduler.isPlacing() || scheduler.isSuspended(change)) {
       return;
     }
     planningStep = PlanningStep.PLACING;
@@ -292,7 +292,7 @@ final class PlanningDriver extends ChangeDriver {
       context.waitReasonsByQueuedChange().remove(change.getId());
       advancePlanning();
     } else if (other != null && context.getState().canRequeue(change, other)) {
-      propose(new LogEntry.Requeue(other.epoch(), change.getId()));
+      propose(new LogEntry.Requeue(other.epoch()));
     }
   }
 

@@ -101,7 +101,7 @@ final class PreparationDriver extends ChangeDriver {
           .findUnmetPrecondition()
           .ifPresentOrElse(
               waitReason -> recordBlocker(transition, waitReason),
-              () -> finishPreparation(transition, preparation, isBehind));
+              () -> finishPreparation(transition, preparation));
     }
     if (!isReady && !isPaused() && !transition.isDeferred() && mustDefer(transition, preparation)) {
       context.environment().pathCounter().countPath(RarePath.CHANGE_DEFERRED);
@@ -121,16 +121,21 @@ final class PreparationDriver extends ChangeDriver {
                 successors.stream().anyMatch(PreparationDriver::isReady)));
   }
 
-  private void finishPreparation(Transition transition, Preparation preparation, boolean isBehind) {
+  private void finishPreparation(Transition transition, Preparation preparation) {
     Straggler straggler = preparation.findStraggler().orElse(null);
     if (straggler != null && waitsFor(straggler, transition)) {
       return;
     }
     isReady = true;
+    if (scheduler.isSuspended(change)) {
+      return;
+    }
     if (transition.isDeferred() && deferrals.allowsResumption(getMonotonicNs())) {
       hasAwaitedStraggler = straggler != null && straggler.kind() == Straggler.Kind.REPLICA;
       propose(new LogEntry.Resume(epoch));
-    } else if (!transition.isDeferred() && !isBehind) {
+    } else if (!transition.isDeferred()
+        && context.getState().getDesired().listPredecessors(transition).stream()
+            .allMatch(scheduler.getCommits()::isCommitting)) {
       commitOrHold(transition, preparation, straggler);
     }
   }
@@ -151,7 +156,9 @@ final class PreparationDriver extends ChangeDriver {
                 .getAdministration()
                 .isApprovedBy(change, change.decision().user());
     if (isHeld) {
-      propose(new LogEntry.Hold(transition.epoch(), preparation.getRehearsals()));
+      if (context.getState().findUncommittedPredecessor(transition).isEmpty()) {
+        propose(new LogEntry.Hold(transition.epoch(), preparation.getRehearsals()));
+      }
       return;
     }
     List<String> warnings =
@@ -160,9 +167,11 @@ final class PreparationDriver extends ChangeDriver {
             : List.of("it was committed with reduced redundancy: " + straggler.reason());
     warnings.forEach(warning -> LOGGER.warn("Change {}: {}", change.getId(), warning));
     pause(PROPOSAL_RETRY_NS);
-    scheduler.proposeCommit(
-        transition,
-        new LogEntry.Commit(epoch, context.createOrigin(change.decision().user()), warnings));
+    scheduler
+        .getCommits()
+        .addCommit(
+            transition,
+            new LogEntry.Commit(epoch, context.createOrigin(change.decision().user()), warnings));
   }
 
   /** A revert has run before and may be urgent, so it needs no second rehearsal. */

@@ -33,6 +33,11 @@ public record Observation(
     Set<String> lostNodes,
     ReplicaChecks checks) {
 
+  /** Returns true if each node that is up follows the newest assignment. */
+  public boolean areAllNodesCurrent() {
+    return currentNodes.size() == gateways.size() + workers.size();
+  }
+
   public boolean isUp(String node) {
     return workers.containsKey(node) || gateways.containsKey(node);
   }

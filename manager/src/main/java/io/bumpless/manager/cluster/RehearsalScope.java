@@ -1,5 +1,7 @@
 package io.bumpless.manager.cluster;
 
+import java.util.function.Predicate;
+
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.Deployment;
 import io.bumpless.manager.state.DesiredState;
@@ -38,6 +40,7 @@ public final class RehearsalScope {
   private final Set<Long> excludedEpochs = new HashSet<>();
 
   private final Set<Integer> streamIds = new LinkedHashSet<>();
+  private final long lastActivationTick;
   private @Nullable Transition awaited;
 
   RehearsalScope(Transition transition, DesiredState desired, Deployment overlap) {
@@ -47,6 +50,15 @@ public final class RehearsalScope {
     desired.transitions().forEach(other -> excludedEpochs.add(other.epoch()));
     predecessors.forEach(other -> excludedEpochs.remove(other.epoch()));
     excludedEpochs.remove(transition.epoch());
+    lastActivationTick =
+        transition.isDeferred()
+            ? 0
+            : transition.groups().stream()
+                .flatMap(
+                    group -> Stream.ofNullable(desired.deployment().groups().get(group.groupId())))
+                .mapToLong(group -> group.revisions().getLast().epoch().activationTick())
+                .max()
+                .orElse(0);
     if (!transition.isDeferred()) {
       transition.rehearsedStreamIds().stream().filter(this::isRunning).forEach(streamIds::add);
       if (!predecessors.isEmpty() && !streamIds.isEmpty()) {
@@ -59,13 +71,17 @@ public final class RehearsalScope {
     return transition;
   }
 
+  /** Live values from before this tick lack the edits of an applied change. */
+  public long getLastActivationTick() {
+    return lastActivationTick;
+  }
+
   public Set<Integer> getStreamIds() {
     return streamIds;
   }
 
   /**
-   * Returns a predecessor that must be applied before the rehearsal starts. It alters a delayed
-   * input of new code, which is rehearsed on the live values of such inputs.
+   * Returns a predecessor that must be applied before the rehearsal starts. It alters a delayed input upstream of new code, and a rehearsal has the live values of such inputs.
    */
   public Optional<Transition> findAwaitedPredecessor() {
     return Optional.ofNullable(awaited);
@@ -127,29 +143,36 @@ public final class RehearsalScope {
     }
     Map<Integer, Integer> alteredLinks =
         findLinks(transition.groups(), causesByStream::containsKey);
-    awaited =
-        listRedefinitions()
-            .flatMap(edit -> listInputIds(edit.streamId()).stream())
-            .filter(alteredLinks::containsKey)
-            .map(linkId -> causesByStream.get(alteredLinks.get(linkId)))
-            .findFirst()
-            .orElse(null);
-
+    // Without such a link, an altered output reaches this scope only through altered components.
+    Predicate<Integer> isOnPath = id -> !alteredLinks.isEmpty() || causesByStream.containsKey(id);
+    if (!alteredLinks.isEmpty()) {
+      awaited =
+          findUpstream(listRedefinitions().map(Transition.Edit::streamId).toList(), Map.of(), isOnPath).stream()
+              .filter(alteredLinks::containsKey)
+              .map(linkId -> causesByStream.get(alteredLinks.get(linkId)))
+              .findFirst()
+              .orElse(null);
+    }
     Set<Integer> ownLinkIds = findLinks(transition.groups(), streamIds::contains).keySet();
     if (!ownLinkIds.isEmpty()) {
-      causesByStream.keySet().stream()
-          .filter(id -> !Collections.disjoint(ownLinkIds, listInputIds(id)))
-          .forEach(streamIds::add);
+      causesByStream.keySet().stream().filter(id -> !Collections.disjoint(ownLinkIds, listInputIds(id))).forEach(streamIds::add);
     }
-    Deque<Integer> frontier = new ArrayDeque<>(streamIds);
+    findUpstream(streamIds, alteredLinks, isOnPath).stream().filter(causesByStream::containsKey).forEach(streamIds::add);
+  }
+
+  /** Returns {@code firstIds} and the streams that they read, directly or through {@code links}. */
+  private Set<Integer> findUpstream(Collection<Integer> firstIds, Map<Integer, Integer> links, Predicate<Integer> isOnPath) {
+    Set<Integer> upstreamIds = new LinkedHashSet<>(firstIds);
+    Deque<Integer> frontier = new ArrayDeque<>(firstIds);
     while (!frontier.isEmpty()) {
       for (Integer inputId : listInputIds(frontier.pop())) {
-        Integer producerId = alteredLinks.getOrDefault(inputId, inputId);
-        if (causesByStream.containsKey(producerId) && streamIds.add(producerId)) {
+        Integer producerId = links.getOrDefault(inputId, inputId);
+        if (isOnPath.test(producerId) && upstreamIds.add(producerId)) {
           frontier.add(producerId);
         }
       }
     }
+    return upstreamIds;
   }
 
   private Stream<Transition.Edit> listRedefinitions() {
@@ -162,7 +185,7 @@ public final class RehearsalScope {
   }
 
   /** Returns no input unless the component runs in the epoch. */
-  List<Integer> listInputIds(int streamId) {
+  private List<Integer> listInputIds(int streamId) {
     DeployedComponent component = overlap.components().get(streamId);
     Revision revision = component == null ? null : findRevision(component);
     return revision == null ? List.of() : revision.inputStreamIds();

@@ -1,5 +1,6 @@
 package io.bumpless.manager.health;
 
+import io.bumpless.model.plan.AreaMap;
 import io.bumpless.protocol.api.Problem;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -24,7 +25,7 @@ final class ProblemList {
   private final Map<Problem.Kind, Entry> entries = new EnumMap<>(Problem.Kind.class);
 
   private final Map<String, Map<Problem.Kind, Problem.Severity>> severitiesByArea = new HashMap<>();
-  private String area = Areas.SHARED;
+  private String area = AreaMap.SHARED;
 
   ProblemList(String region) {
     this.region = region;
@@ -74,7 +75,7 @@ final class ProblemList {
     entries.forEach(
         (kind, entry) -> {
           List<String> areas =
-              entry.areas().stream().filter(each -> !each.equals(Areas.SHARED)).toList();
+              entry.areas().stream().filter(each -> !each.equals(AreaMap.SHARED)).toList();
           problems.add(
               new Problem(
                   kind,

@@ -1,5 +1,9 @@
 package io.bumpless.manager.health;
 
+import io.bumpless.manager.state.DeployedComponent;
+import io.bumpless.model.plan.AreaMap;
+import io.bumpless.model.plan.TopologicalOrder;
+import io.bumpless.protocol.GatewayAssignment.SubstationPlan;
 import io.bumpless.protocol.api.Problem;
 import java.util.List;
 import java.util.Map;
@@ -36,18 +40,19 @@ public record RegionHealth(
     List<ComponentHealth> remarkable =
         components.stream().filter(component -> !component.isUnremarkable()).toList();
     boolean hasAreas = !listAreas().isEmpty();
-    Areas areas = hasAreas && !remarkable.isEmpty() ? new Areas(groups, components) : null;
+    AreaMap<Integer> areas = hasAreas && !remarkable.isEmpty() ? mapAreas() : null;
     ProblemList problems = new ProblemList(name);
     for (GroupHealth group : groups) {
-      problems.setArea(hasAreas ? group.getName() : Areas.SHARED);
+      problems.setArea(hasAreas ? group.getName() : AreaMap.SHARED);
       group.collectProblems(problems);
     }
     for (ComponentHealth component : remarkable) {
-      problems.setArea(areas == null ? Areas.SHARED : areas.findArea(component.component()));
+      problems.setArea(
+          areas == null ? AreaMap.SHARED : areas.findArea(component.component().streamId()));
       component.collectProblems(problems);
     }
     if (isCutOverdue) {
-      problems.setArea(Areas.SHARED);
+      problems.setArea(AreaMap.SHARED);
       problems.addProblem(
           Problem.Kind.CHECKPOINT_OVERDUE,
           name,
@@ -62,6 +67,24 @@ public record RegionHealth(
         (int)
             (groups.stream().filter(GroupHealth::isUnavailable).count()
                 + remarkable.stream().filter(ComponentHealth::isUnavailable).count()));
+  }
+
+  private AreaMap<Integer> mapAreas() {
+    AreaMap<Integer> areas = new AreaMap<>();
+    for (GroupHealth group : groups) {
+      for (SubstationPlan substation : group.getSubstations()) {
+        areas.addSubstation(
+            substation.inputStreamId(), substation.commandStreamId(), group.getName());
+      }
+    }
+    areas.addComponents(
+        TopologicalOrder.sort(
+            components.stream().map(ComponentHealth::component).toList(),
+            component -> component.spec().name(),
+            component -> component.spec().definition().inputs()),
+        DeployedComponent::streamId,
+        component -> component.revisions().getLast().inputStreamIds());
+    return areas;
   }
 
   /** Returns the groups that are areas of the region. There are none unless it has several. */

@@ -34,8 +34,12 @@ public final class Maintainer {
 
   private static final long IDLE_INTERVAL_NS = 1_400_000_000;
 
-  /** Both apply to one version of the desired state, so a round proposes only one of them. */
-  private record Round(Resolution resolution, LogEntry.Maintain maintenance) {}
+  /**
+   * Both apply to one version of the desired state, so a round proposes only one of them.
+   *
+   * @param needsPause see {@link ChangePause}
+   */
+  private record Round(Resolution resolution, LogEntry.Maintain maintenance, boolean needsPause) {}
 
   private enum RarePath {
     RESTORE_POINT_DISCARDED
@@ -46,6 +50,7 @@ public final class Maintainer {
   private final SilentGateways silentGateways = new SilentGateways();
   private final IsolatedWorkers isolatedWorkers = new IsolatedWorkers();
   private final RepairSchedule repairSchedule = new RepairSchedule();
+  private final ChangePause changePause = new ChangePause();
   private boolean isRunning;
 
   /** Cuts are recorded together, because each entry costs every manager an fsync. */
@@ -57,6 +62,11 @@ public final class Maintainer {
 
   public Maintainer(LeaderContext context) {
     this.context = context;
+  }
+
+  /** Returns true while changes should leave the desired state as it is. */
+  public boolean isWaitingForChanges() {
+    return changePause.isActive(getMonotonicNs());
   }
 
   /** Starts one round off the event loop, unless one is running or none is due. */
@@ -98,6 +108,7 @@ public final class Maintainer {
    */
   private long getIntervalNs(Layout layout, Observation observation) {
     if (layout.hasDispute()
+        || isWaitingForChanges()
         || observation.hasDisputes()
         || !observation.workers().keySet().containsAll(lastWorkers)) {
       return 0;
@@ -117,6 +128,8 @@ public final class Maintainer {
         new TreeMap<>(planRepairs(evidence, !unusualRegionIds.isEmpty()));
     confirmations.startRound();
     Resolution resolution = new Resolution();
+    Resolution postponed = new Resolution();
+    boolean hasDispute = false;
     CutPlanner cutPlanner = new CutPlanner(evidence);
     List<LogEntry.Cut> cuts = new ArrayList<>();
     for (Region region : evidence.layout.getRegions()) {
@@ -131,7 +144,8 @@ public final class Maintainer {
                   .noneMatch(group -> committedGroupIds.contains(group.groupId()));
       boolean isDisputed =
           unusualRegionIds.contains(region.getId())
-              && resolveRegion(evidence, region, isStable, resolution);
+              && resolveRegion(evidence, region, resolution, isStable ? resolution : postponed);
+      hasDispute |= isDisputed;
       if (allowsCuts && keepsHosts && !isDisputed) {
         for (LogEntry.Cut cut : cutPlanner.findCuts(region)) {
           cuts.add(cut);
@@ -156,7 +170,10 @@ public final class Maintainer {
                     streamId, desired.deployment().getComponent(streamId).hosting()));
     return new Round(
         resolution,
-        new LogEntry.Maintain(desired.version(), hostings, cuts, savedImages, replacedHostings));
+        new LogEntry.Maintain(desired.version(), hostings, cuts, savedImages, replacedHostings),
+        !resolution.isEmpty()
+            || !postponed.isEmpty()
+            || (hasDispute && !evidence.observation.areAllNodesCurrent()));
   }
 
   private Map<Integer, Hosting> planRepairs(Evidence evidence, boolean isUnusual) {
@@ -175,15 +192,13 @@ public final class Maintainer {
     return hostings;
   }
 
-  /** Adds to {@code resolution} what is due in {@code region}. Returns true if it is disputed. */
+  /** Adds what is due in {@code region} to the two resolutions. Returns true if it is disputed. */
   private boolean resolveRegion(
-      Evidence evidence, Region region, boolean isStable, Resolution resolution) {
+      Evidence evidence, Region region, Resolution resolution, Resolution disputeResolution) {
     List<DeployedComponent> components = evidence.listApplied(region);
-    DisputeResolver disputes = new DisputeResolver(evidence, region, components, resolution);
+    DisputeResolver disputes = new DisputeResolver(evidence, region, components, disputeResolution);
     boolean isDisputed = disputes.isDisputed();
-    if (isStable) {
-      disputes.advanceDispute();
-    }
+    disputes.advanceDispute();
     QuorumResolver.resolve(
         evidence,
         components,
@@ -196,6 +211,7 @@ public final class Maintainer {
 
   private void finishRound(Round round, Layout layout) {
     isRunning = false;
+    changePause.recordRound(round.needsPause(), getMonotonicNs());
     LogEntry.Maintain maintenance = round.maintenance();
     if (!round.resolution().isEmpty()) {
       LogEntry.Resolve entry =

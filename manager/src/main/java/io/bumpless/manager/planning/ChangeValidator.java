@@ -81,7 +81,7 @@ public final class ChangeValidator {
   }
 
   /** Returns the errors of a deployment into which separately planned changes are merged. */
-  public static List<String> validateMerged(Deployment deployment) {
+  static List<String> validateMerged(Deployment deployment) {
     List<String> errors = NetworkValidator.validate(deployment.network());
     Map<String, ComponentProfile> profiles = new HashMap<>();
     for (DeployedComponent component : deployment.listRunningComponents()) {

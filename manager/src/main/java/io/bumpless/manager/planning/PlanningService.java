@@ -19,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -117,6 +118,24 @@ public final class PlanningService {
               }
             },
             onPlan);
+  }
+
+  /** Runs {@code check} off the event loop. */
+  public void checkCommit(CommitCheck check, Consumer<Optional<CommitCheck.Refusal>> onResult) {
+    Observation observation = context.monitor().observe();
+    context
+        .environment()
+        .scheduler()
+        .submit(
+            Scheduler.Lane.COMPUTE,
+            () -> {
+              try {
+                return check.findRefusal(context.topology(), observation, cache);
+              } catch (RuntimeException e) {
+                return Optional.of(new CommitCheck.Refusal(Refusals.reportInternalError(e), false));
+              }
+            },
+            onResult);
   }
 
   /** Passes what {@code request} of {@code user} would do now to {@code onPreview}. */

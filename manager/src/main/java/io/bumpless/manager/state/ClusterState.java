@@ -232,11 +232,11 @@ public final class ClusterState {
       case LogEntry.RecordOutage outage -> changes.addOutage(outage);
       case LogEntry.Part part ->
           entryParts.addPart(part).ifPresent(whole -> applyEntry(index, whole));
-      case LogEntry.Requeue(long epoch, String revertId) ->
+      case LogEntry.Requeue(long epoch) ->
           findTransition(epoch)
               .filter(
                   transition ->
-                      desired.isSuperseded(transition) || isOvertakenBy(transition, revertId))
+                      desired.isSuperseded(transition) || !getChange(transition).isCommitted())
               .ifPresent(transition -> requeue(index, transition.changeId()));
       case LogEntry.Prepare prepare -> prepare(index, prepare);
       case LogEntry.Defer(long epoch) ->
@@ -454,11 +454,6 @@ public final class ClusterState {
         requeue(index, transition.changeId());
       }
     }
-  }
-
-  private boolean isOvertakenBy(Transition transition, String revertId) {
-    Change revert = changes.find(revertId);
-    return revert != null && revert.state() == ChangeState.QUEUED && canRequeue(revert, transition);
   }
 
   /** A change that was committed keeps that decision. */

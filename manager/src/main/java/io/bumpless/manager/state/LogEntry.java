@@ -252,14 +252,9 @@ public sealed interface LogEntry {
   @Since(4)
   record AddArtifact(String sha256, int sizeBytes) implements LogEntry {}
 
-  /**
-   * Queues the change of {@code epoch} again.
-   *
-   * @param revertId a revert that must overtake it, or empty if its transition can no longer
-   *     activate
-   */
+  /** Queues the change of {@code epoch} again, if it is uncommitted or can no longer activate. */
   @Since(3)
-  record Requeue(long epoch, @Since(4) String revertId) implements LogEntry {}
+  record Requeue(long epoch) implements LogEntry {}
 
   /**
    * One of {@code count} parts of the stored form of a large entry. The last to arrive applies it.

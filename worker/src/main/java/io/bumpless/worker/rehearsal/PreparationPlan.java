@@ -39,6 +39,9 @@ public final class PreparationPlan {
 
   final List<RehearsalTask> delayedTasks = new ArrayList<>();
 
+  /** See {@link WorkerAssignment.Preparation#lastActivationTick}. */
+  long lastActivationTick;
+
   /** The revised and rehearsed replicas, in ascending order. */
   int[] streamIds = {};
 
@@ -90,6 +93,7 @@ public final class PreparationPlan {
       WorkerAssignment.Preparation preparation,
       Collection<WorkerAssignment.ComponentPlan> components,
       Set<Long> pendingEpochs) {
+    lastActivationTick = Math.max(lastActivationTick, preparation.lastActivationTick());
     Set<Integer> producerIds = Set.copyOf(preparation.rehearsedStreamIds());
     Set<Integer> downstreamIds = Set.copyOf(preparation.downstreamIds());
     for (WorkerAssignment.ComponentPlan component : components) {

@@ -275,11 +275,21 @@ final class RehearsalRound {
     return new RecentInputs(
         services,
         streamIds,
-        replicas.findCurrentTick(regionId),
+        chooseLiveEndTick(regionId),
         () -> {
           tasksAwaitingLiveInputs.forEach(this::enqueueTask);
           tasksAwaitingLiveInputs.clear();
         });
+  }
+
+  /**
+   * The live values must show the last applied change, which a delayed input does one tick late.
+   */
+  private long chooseLiveEndTick(int regionId) {
+    long tick = replicas.findCurrentTick(regionId);
+    return tick == Replica.UNKNOWN_TICK
+        ? tick
+        : Math.max(tick, Math.min(tick, plan.lastActivationTick) + 2);
   }
 
   private long chooseFirstTick(RehearsalTask task, Replica replica) {
