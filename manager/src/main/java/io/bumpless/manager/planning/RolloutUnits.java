@@ -1,7 +1,5 @@
 package io.bumpless.manager.planning;
 
-import static java.util.Objects.requireNonNull;
-
 import io.bumpless.manager.state.Deployment;
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
@@ -20,7 +18,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jgrapht.Graph;
 import org.jgrapht.Graphs;
@@ -80,8 +77,10 @@ final class RolloutUnits {
           .areaNames()
           .add(area);
     }
+    // Only a signal can be in no area. Any wave can then edit it.
+    Unit first = unitsByKey.values().iterator().next();
     editedNames.forEach(
-        name -> requireNonNull(unitsByKey.get(units.getKey(name))).entryNames().add(name));
+        name -> unitsByKey.getOrDefault(units.getKey(name), first).entryNames().add(name));
     return unitsByKey.values().stream().filter(unit -> !unit.entryNames().isEmpty()).toList();
   }
 
@@ -103,8 +102,10 @@ final class RolloutUnits {
       }
     }
     if (keepsRegionsWhole) {
-      editedNames.forEach(
-          name -> units.connect(name, AREA_PREFIX + namesByRegion.get(regions.getKey(name))));
+      diff.withoutSignalEdits()
+          .collectNames()
+          .forEach(
+              name -> units.connect(name, AREA_PREFIX + namesByRegion.get(regions.getKey(name))));
     }
     return namesByRegion;
   }
@@ -134,11 +135,7 @@ final class RolloutUnits {
    * also added or removed in the same wave as the delayed inputs that name it.
    */
   private void connectNeighbors() {
-    Set<String> addedOrRemovedNames =
-        diff.components().stream()
-            .filter(edit -> edit.before() == null || edit.after() == null)
-            .map(NetworkDiff.ComponentEdit::name)
-            .collect(Collectors.toSet());
+    Set<String> addedOrRemovedNames = diff.collectReplacedProducers();
     for (Network entries : List.of(diff.createOldEntries(), diff.createNewEntries())) {
       for (ComponentSpec consumer : entries.components()) {
         Stream.concat(
