@@ -214,7 +214,8 @@ public record GatewayAssignment(
               substations,
               delayedLinks.stream()
                   .map(link -> link.withRates(mapper.apply(link.rates())))
-                  .toList());
+                  .toList(),
+              signals);
         }
       }
       return this;

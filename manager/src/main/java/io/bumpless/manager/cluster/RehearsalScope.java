@@ -1,7 +1,5 @@
 package io.bumpless.manager.cluster;
 
-import java.util.function.Predicate;
-
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.Deployment;
 import io.bumpless.manager.state.DesiredState;
@@ -24,6 +22,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -81,7 +80,8 @@ public final class RehearsalScope {
   }
 
   /**
-   * Returns a predecessor that must be applied before the rehearsal starts. It alters a delayed input upstream of new code, and a rehearsal has the live values of such inputs.
+   * Returns a predecessor that must be applied before the rehearsal starts. It alters a delayed
+   * input upstream of new code, and a rehearsal has the live values of such inputs.
    */
   public Optional<Transition> findAwaitedPredecessor() {
     return Optional.ofNullable(awaited);
@@ -147,7 +147,9 @@ public final class RehearsalScope {
     Predicate<Integer> isOnPath = id -> !alteredLinks.isEmpty() || causesByStream.containsKey(id);
     if (!alteredLinks.isEmpty()) {
       awaited =
-          findUpstream(listRedefinitions().map(Transition.Edit::streamId).toList(), Map.of(), isOnPath).stream()
+          findUpstream(
+                  listRedefinitions().map(Transition.Edit::streamId).toList(), Map.of(), isOnPath)
+              .stream()
               .filter(alteredLinks::containsKey)
               .map(linkId -> causesByStream.get(alteredLinks.get(linkId)))
               .findFirst()
@@ -155,13 +157,18 @@ public final class RehearsalScope {
     }
     Set<Integer> ownLinkIds = findLinks(transition.groups(), streamIds::contains).keySet();
     if (!ownLinkIds.isEmpty()) {
-      causesByStream.keySet().stream().filter(id -> !Collections.disjoint(ownLinkIds, listInputIds(id))).forEach(streamIds::add);
+      causesByStream.keySet().stream()
+          .filter(id -> !Collections.disjoint(ownLinkIds, listInputIds(id)))
+          .forEach(streamIds::add);
     }
-    findUpstream(streamIds, alteredLinks, isOnPath).stream().filter(causesByStream::containsKey).forEach(streamIds::add);
+    findUpstream(streamIds, alteredLinks, isOnPath).stream()
+        .filter(causesByStream::containsKey)
+        .forEach(streamIds::add);
   }
 
   /** Returns {@code firstIds} and the streams that they read, directly or through {@code links}. */
-  private Set<Integer> findUpstream(Collection<Integer> firstIds, Map<Integer, Integer> links, Predicate<Integer> isOnPath) {
+  private Set<Integer> findUpstream(
+      Collection<Integer> firstIds, Map<Integer, Integer> links, Predicate<Integer> isOnPath) {
     Set<Integer> upstreamIds = new LinkedHashSet<>(firstIds);
     Deque<Integer> frontier = new ArrayDeque<>(firstIds);
     while (!frontier.isEmpty()) {

@@ -67,6 +67,7 @@ public record CommitCheck(
     return edit.targets().isEmpty()
         && edit.plannedFinishUs() == 0
         && edit.spec().definition().wcetUs() <= running.spec().definition().wcetUs()
+        && edit.spec().definition().rate().equals(running.spec().definition().rate())
         && edit.profile().outputType().equals(running.profile().outputType())
         && edit.profile().inputTypes().equals(running.profile().inputTypes());
   }

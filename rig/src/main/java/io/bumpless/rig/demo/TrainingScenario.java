@@ -36,8 +36,11 @@ final class TrainingScenario {
     }
   }
 
-  /** Each gets a new version in a change of its own. They are in one region, and submitted together. */
-  private static final List<String> CONCURRENT_NAMES = List.of("aggregator-2", "aggregator-7", "dispatcher-10", "dispatcher-11");
+  /**
+   * Each gets a new version in a change of its own. They are in one region, and submitted together.
+   */
+  private static final List<String> CONCURRENT_NAMES =
+      List.of("aggregator-2", "aggregator-7", "dispatcher-10", "dispatcher-11");
 
   private TrainingScenario() {}
 
@@ -60,8 +63,12 @@ final class TrainingScenario {
     }
     for (String name : CONCURRENT_NAMES) {
       String prefix = "name: " + name + ", type: probe, version: ";
-      Files.writeString(directory.resolve(name + ".yaml"), formatNetwork(Revision.REMOVAL).replace(prefix + 1, prefix + 2));
-      events.append("  - {at_s: %d, apply: %s.yaml, id: %<s, base: removal.yaml}\n".formatted(Revision.values().length, name));
+      Files.writeString(
+          directory.resolve(name + ".yaml"),
+          formatNetwork(Revision.REMOVAL).replace(prefix + 1, prefix + 2));
+      events.append(
+          "  - {at_s: %d, apply: %s.yaml, id: %<s, base: removal.yaml}\n"
+              .formatted(Revision.values().length, name));
     }
     return Files.writeString(
         directory.resolve("scenario.yaml"),
