@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.bumpless.cli.CommandResult;
 import io.bumpless.cli.ExitCode;
+import io.bumpless.cli.ExternalProgram;
 import io.bumpless.cli.InProcessCluster;
-import io.bumpless.cli.PythonProgram;
 import io.bumpless.node.launch.ClusterSize;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -95,11 +95,11 @@ class SignalCommandTest {
   @Test
   void pythonClientSendsOnceWhileAManagerIsDown() throws Exception {
     cluster.stopNode("manager-0");
-    try (PythonProgram model =
-        new PythonProgram(
+    try (ExternalProgram model =
+        new ExternalProgram(
             directory, "python3", "-c", PYTHON_PROGRAM, cluster.getDirectory().path())) {
       model.waitForExit();
-      List<JsonNode> answers = model.readLines();
+      List<JsonNode> answers = model.readJsonLines();
       JsonNode records = cluster.runForJson("signal", "history");
 
       assertThat(records).hasSize(1);

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.bumpless.cli.ExitCode;
+import io.bumpless.cli.ExternalProgram;
 import io.bumpless.cli.InProcessCluster;
-import io.bumpless.cli.PythonProgram;
 import io.bumpless.node.launch.ClusterSize;
 import io.bumpless.runtime.host.SystemClock;
 import java.io.IOException;
@@ -75,8 +75,8 @@ class SubscribeCommandTest {
 
   @Test
   void pythonClientFollowsARotationAndTheFailureOfEachGateway() throws Exception {
-    try (PythonProgram refused = startPython("sub-1");
-        PythonProgram historian = startPython("historian")) {
+    try (ExternalProgram refused = startPython("sub-1");
+        ExternalProgram historian = startPython("historian")) {
       assertThat(refused.waitForExit()).isNotZero();
       assertThat(refused.readErrors()).contains("PermissionError", "does not authorize");
       JsonNode output = waitForNewOutput(historian);
@@ -97,8 +97,8 @@ class SubscribeCommandTest {
     }
   }
 
-  private PythonProgram startPython(String user) throws IOException {
-    return new PythonProgram(
+  private ExternalProgram startPython(String user) throws IOException {
+    return new ExternalProgram(
         directory,
         "python3",
         "../clients/python/subscribe.py",
@@ -108,15 +108,15 @@ class SubscribeCommandTest {
   }
 
   /** Waits for the output of a tick that has not started yet. */
-  private static JsonNode waitForNewOutput(PythonProgram program) throws Exception {
+  private static JsonNode waitForNewOutput(ExternalProgram program) throws Exception {
     long nowUs = new SystemClock().getUnixUs();
     InProcessCluster.waitUntil(
         () -> listOutputs(program).stream().anyMatch(line -> line.get("unix_us").asLong() > nowUs));
     return listOutputs(program).getLast();
   }
 
-  private static List<JsonNode> listOutputs(PythonProgram program) throws IOException {
-    return program.readLines().stream().filter(line -> line.has("payload")).toList();
+  private static List<JsonNode> listOutputs(ExternalProgram program) throws IOException {
+    return program.readJsonLines().stream().filter(line -> line.has("payload")).toList();
   }
 
   private void checkPayload(JsonNode tick, JsonNode payloadHex) throws Exception {
