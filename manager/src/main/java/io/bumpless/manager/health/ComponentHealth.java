@@ -148,7 +148,7 @@ public record ComponentHealth(DeployedComponent component, Observation observati
     DisputeDescriptions.describeDispute(component, observation)
         .ifPresent(description -> problems.addProblem(Problem.Kind.DISPUTE, name, description));
     List<String> voters = component.hosting().voters();
-    if (!voters.isEmpty() && !component.hosting().hasUnconfirmedHosts()) {
+    if (component.hosting().isQuorumLowered()) {
       problems.addProblem(
           Problem.Kind.QUORUM_LOWERED,
           name,

@@ -146,6 +146,12 @@ public record Hosting(
         && createRoute(false, 0).quorum() == getHostQuorum();
   }
 
+  /** Returns true if fewer replicas must agree than the declared count asks for, or only one. */
+  public boolean isQuorumLowered() {
+    return !voters.isEmpty()
+        && createRoute(false, 0).quorum() < Math.max(2, Replication.getQuorum(replicaCount));
+  }
+
   private Hosting withVoters(List<String> newVoters, int quorum) {
     return new Hosting(
         hosts,

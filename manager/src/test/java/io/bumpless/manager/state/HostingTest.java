@@ -26,6 +26,16 @@ class HostingTest {
   }
 
   @Test
+  void moveWithAFourthReplicaIndexLowersNoQuorum() {
+    Hosting hosting = Hosting.NONE.addTargets(List.of("a", "b", "c"), 3);
+    Hosting moving = hosting.addTargets(List.of("b", "c", "d"));
+
+    assertThat(moving.voters()).containsExactly("a", "b", "c");
+    assertThat(moving.isQuorumLowered()).isFalse();
+    assertThat(hosting.withVoters(List.of("a")).isQuorumLowered()).isTrue();
+  }
+
+  @Test
   void twoSurvivorsOfFiveReplicasMustAgree() {
     Hosting hosting =
         Hosting.NONE.addTargets(List.of("a", "b", "c", "d", "e"), 5).withVoters(List.of("a", "b"));
