@@ -13,6 +13,7 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Hedged frames and leaderless sealing under real stalls](stalls-with-real-processes.md)
 - [Changing the members of a group](group-membership.md)
 - [How nodes learn of added, replaced and removed nodes](cluster-file-distribution.md)
+- [An irregular grid of 900 substations at 60 Hz](irregular-grid.md)
 - [How certificates are renewed](certificate-renewal.md)
 - [Refusing inputs, and keeping groups independent](bounded-backlog.md)
 - [Forward steps of a majority of gateway clocks](clock-steps.md)
