@@ -59,4 +59,7 @@ Not built: each member could decide with a partner of its own, since two members
   the round in which those two had decided. Asking both again when either restarts was refuted too: the third member can still decide with the dead process until it hears the new one. So an answer now names the processes
   that its sender accepts, and is discarded if one of them is outdated.
 
+`SealingLatencyTest` allows what that price needs, and no more. The pair sends one batch per peer and tick where it is the nearest, and two only with equal delays; the third member always needs a vote of the second round.
+A crash costs a second hop for at most 1.5 s, also right after another member's restart.
+
 **Test.** `ConflictingInputsTest` gives the other input to each member, and stops, restarts or wipes each. The sealer no longer sees sessions, so the two senders of `SealingFaultTest` are this case too.

@@ -63,11 +63,11 @@ On 37 separate machines, the other sites missed 62% of their cycles for the 3.3 
 | `sealing.pml` | 3 rounds, 3 records, two of which count as complete | 61,644 | 7 |
 | `senders.pml` | 4 ticks, a window of 2, 2 senders | 1,105,563 | 4 |
 | `recovery.pml` | 2 rounds, 2 restarts, also at the same time | 233,872 | 5 |
-| `old-disks.pml` | 2 rounds, 3 restarts on old disks | 904,239 | 1 |
+| `old-disks.pml` | 2 rounds, 3 restarts of two members, one of them on old disks | 24,722,964 | 3 |
 | `membership.pml` | 3 ticks, a window of 2, 4 gateways | 360,083 | 2 |
 | `membership-recovery.pml` | 2 ticks, a window of 1, one lost disk | 1,855,956 | 5 |
 
-Each takes under 25 s. With bit-state hashing, which can miss states, there was no violation either in recovery with 3 rounds (2.4 million states), with 3 restarts of any member (4.0 million), or in old
+`old-disks.pml` takes 75 s, and each other under 25 s. With bit-state hashing, which can miss states, there was no violation either in recovery with 3 rounds (2.4 million states), with 3 restarts of any member (4.0 million), or in old
 disks with 3 rounds (14.2 million). An earlier form of the last model with 3 ticks and a window of 2 was stopped after 60 million states without one.
 
 - **The first design was refuted in 18 steps.** It let a member learn a decision from the votes of its two peers. One of them loses its disk, the other

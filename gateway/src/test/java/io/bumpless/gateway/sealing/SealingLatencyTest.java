@@ -10,6 +10,7 @@ import io.bumpless.runtime.simulation.SimulatedNode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Counts the hops of sealing in virtual time. The period is shorter than a round trip. */
@@ -40,15 +41,7 @@ class SealingLatencyTest {
   @ParameterizedTest
   @ValueSource(strings = {"gateway-0", "gateway-1", "gateway-2"})
   void nearestMembersBecomeTheFastQuorum(String farGateway) {
-    cluster
-        .simulation
-        .getNetwork()
-        .setLinkDelaysNs(
-            (sender, receiver) ->
-                !sender.startsWith("gateway") || !receiver.startsWith("gateway")
-                    ? 0
-                    : 1000 * HOP_US * (List.of(sender, receiver).contains(farGateway) ? 3 : 1));
-    cluster.runForMs(SELECTION_MS);
+    moveFarAway(farGateway);
     assertLatency(ALL_PRESENT_MASK, HOP_US);
   }
 
@@ -176,13 +169,32 @@ class SealingLatencyTest {
     gateway.start();
     // It fetches three seconds of records, and those of the time that this takes.
     cluster.runForMs(3_000);
+    assertLatency(ALL_PRESENT_MASK, HOP_US);
 
     cluster.gateways.getLast().crash();
     assertLatency(ALL_PRESENT_MASK, 2 * HOP_US);
+    // The restarted member is now in the fast quorum, and votes in first rounds again.
+    cluster.runForMs(500);
+    assertLatency(ALL_PRESENT_MASK, HOP_US);
   }
 
-  @Test
-  void memberSendsOneBatchPerPeerAndRoundForAllGroups() {
+  @ParameterizedTest
+  @CsvSource({"gateway-0, gateway-1", "gateway-1, gateway-0", "gateway-0, gateway-2"})
+  void fastQuorumSendsOneBatchPerPeerAndTickForAllGroups(String sender, String receiver) {
+    moveFarAway("gateway-2");
+    assertThat(countBatchesInASecond(sender, receiver))
+        .isBetween(TIMING.rateHz(), TIMING.rateHz() + 1);
+  }
+
+  /** With equal delays, a member may hear the third one first, and then enters a second round. */
+  @ParameterizedTest
+  @CsvSource({"gateway-0, gateway-1", "gateway-2, gateway-0"})
+  void memberSendsOneBatchPerPeerAndRoundForAllGroups(String sender, String receiver) {
+    assertThat(countBatchesInASecond(sender, receiver))
+        .isBetween(TIMING.rateHz(), 2 * TIMING.rateHz() + 1);
+  }
+
+  private int countBatchesInASecond(String countedSender, String countedReceiver) {
     int[] batchCount = {0};
     cluster
         .simulation
@@ -190,16 +202,27 @@ class SealingLatencyTest {
         .addFilter(
             (sender, receiver, message) -> {
               boolean isCounted =
-                  sender.equals("gateway-0")
-                      && receiver.equals("gateway-1")
+                  sender.equals(countedSender)
+                      && receiver.equals(countedReceiver)
                       && message instanceof GatewayPeerMessage;
               batchCount[0] += isCounted ? 1 : 0;
               return true;
             });
-
     cluster.runForMs(1_000);
+    return batchCount[0];
+  }
 
-    assertThat(batchCount[0]).isBetween(TIMING.rateHz(), 2 * TIMING.rateHz() + 1);
+  /** Triples the delays of {@code farGateway}, and runs until the others are the fast quorum. */
+  private void moveFarAway(String farGateway) {
+    cluster
+        .simulation
+        .getNetwork()
+        .setLinkDelaysNs(
+            (sender, receiver) ->
+                !sender.startsWith("gateway") || !receiver.startsWith("gateway")
+                    ? 0
+                    : 1000 * HOP_US * (List.of(sender, receiver).contains(farGateway) ? 3 : 1));
+    cluster.runForMs(SELECTION_MS);
   }
 
   private static SealingCluster startCluster() {
