@@ -6,7 +6,8 @@
  * An attempt names one epoch, and lists the earlier ones that were not applied at its commit. Its go
  * activates them all at one tick, which only independent changes may share.
  *
- * Every scope has all groups. A record is one tick, or a range of empty ticks without activation entries.
+ * Every scope has all groups. With -DGROUPS=1, an attempt is its own go.
+ * A record is one tick, or a range of empty ticks without activation entries.
  *
  * A sent message stays deliverable, which covers loss, delay, duplication and reordering. A set of
  * messages is a bit mask over activation ticks. Each BUG_ macro plants a bug that the check must find.
@@ -122,9 +123,19 @@ inline seal_outcome() {
 #define MAY_JOIN(e) \
   (this.open_epoch == 0 && e > this.newest && this.end_tick >= this.activations[this.newest])
 
+#ifdef BUG_NO_VOTES_BESIDE_OTHER_GROUPS
+#define IS_ALONE true
+#else
+#define IS_ALONE (GROUPS == 1)
+#endif
+
 inline open_attempt(e) {
   if
-  :: DECIDER(e) == g ->
+  :: DECIDER(e) == g && IS_ALONE ->
+     this.open_tick = this.end_tick + 1;
+     this.open_epoch = e;
+     d_step { apply_outcome(true) }
+  :: DECIDER(e) == g && !IS_ALONE ->
      if
      :: this.open_tick = this.end_tick + 3
      :: this.open_tick = this.end_tick + 4

@@ -4,10 +4,10 @@ import io.bumpless.model.Timing;
 
 /**
  * How many ticks an attempt leaves before its activation tick. The other groups' votes and the go
- * are one step each, and must be sealed by the decision tick. The outcome is a further step.
+ * are one step each, and must be sealed by the decision tick. The outcome is a further step. A
+ * group that switches alone has no such steps.
  */
 final class ActivationLead {
-  /** A group that switches alone needs no votes, but that step is its only slack. */
   private static final int DECISION_STEP_COUNT = 2;
 
   /** A step has an announcement, two rounds, and the message to the other groups. */
@@ -37,8 +37,11 @@ final class ActivationLead {
    */
   static long countTicks(Timing timing, long linkDelayUs, int scopeGroupCount, int doublingCount) {
     long stepUs = HOPS_PER_STEP * linkDelayUs + STEP_OVERHEAD_US;
+    if (scopeGroupCount == 1) {
+      // The members learn the go before they start the activation tick, and so wait for its links.
+      return timing.countTicks(stepUs + timing.inputWaitUs() + STALL_ALLOWANCE_US);
+    }
     long stepTicks = timing.countTicks(stepUs);
-
     long allowanceUs = Math.max(STALL_ALLOWANCE_US, ALLOWANCE_US_PER_GROUP * scopeGroupCount);
     // A step waits for the next record, and one group may seal a whole input wait after another.
     long decisionTicks =

@@ -137,7 +137,12 @@ final class ActivationParticipant {
       Epoch epoch =
           new Epoch(request.epoch(), Math.max(tick + lagTicks + leadTicks, request.minimumTick()));
       attempt =
-          new ActivationAttempt(epoch, groupId, request.scopeGroupIds(), request.earlierEpochs());
+          new ActivationAttempt(
+              epoch,
+              groupId,
+              request.scopeGroupIds(),
+              request.earlierEpochs(),
+              request.scopeGroupIds().length == 1);
     }
     return attempt != null && ActivationRules.canJoin(state, attempt.epoch(), tick)
         ? attempt

@@ -31,8 +31,12 @@ final class ActivationRules {
     // in the next record. Without one, that record finds the same state as after single records.
     ActivationState state =
         expireAttempt(applyOutcome(before, sealed.outcome()), groupId, sealed.tick() - 1);
-    if (sealed.attempt() != null && canJoin(state, sealed.attempt().epoch(), sealed.tick())) {
-      state = state.withAttempt(sealed.attempt(), state.noGoCount());
+    ActivationAttempt attempt = sealed.attempt();
+    if (attempt != null && canJoin(state, attempt.epoch(), sealed.tick())) {
+      state = state.withAttempt(attempt, state.noGoCount());
+      if (attempt.isGo()) {
+        return applyOutcome(state, new ActivationAttempt.Outcome(attempt.epoch(), true));
+      }
     }
     return expireAttempt(state, groupId, sealed.tick());
   }

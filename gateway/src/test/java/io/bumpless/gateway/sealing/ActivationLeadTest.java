@@ -9,6 +9,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ActivationLeadTest {
   @ParameterizedTest
   @CsvSource({
+    "20, 40, 0, 1, 0, 2",
+    "120, 5, 0, 1, 0, 4",
     "20, 40, 0, 20, 0, 4",
     "20, 40, 0, 200, 0, 6",
     "20, 40, 10, 20, 0, 5",

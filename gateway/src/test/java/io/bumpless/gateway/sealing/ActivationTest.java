@@ -58,6 +58,22 @@ class ActivationTest {
   }
 
   @Test
+  void groupThatSwitchesAloneNeedsOneRecord() {
+    SealingCluster cluster = new SealingCluster(1, 3, 1);
+    cluster.runForMs(2000);
+    cluster.manager.setLinkEpochs(epoch -> epoch % 2 == 0);
+    long firstTick = cluster.getTick();
+    for (int offsetMs = 0; offsetMs < 50; offsetMs += 5) {
+      cluster.runForMs(100 + offsetMs);
+      long commitTick = cluster.getTick();
+      cluster.applyEpoch();
+      assertThat(cluster.manager.getAppliedEpoch().activationTick() - commitTick).isBetween(2L, 4L);
+    }
+
+    cluster.assertReleasedSince(firstTick, InputFeed.ALL_PRESENT_MASK, 5_000);
+  }
+
+  @Test
   void goActivatesOnlyTheListedEpochsThatHaveNoTickYet() {
     Epoch second = new Epoch(2, 105);
     Epoch fifth = new Epoch(5, 110);
@@ -119,7 +135,9 @@ class ActivationTest {
   private static SealRecord createAttempt(long tick, Epoch epoch, Long... earlierEpochs) {
     return SealRecord.createEmpty(tick, tick + 1)
         .withEntries(
-            null, new ActivationAttempt(epoch, 0, new int[] {0}, List.of(earlierEpochs)), null);
+            null,
+            new ActivationAttempt(epoch, 0, new int[] {0}, List.of(earlierEpochs), false),
+            null);
   }
 
   private static SealRecord createGo(long tick, Epoch epoch) {
