@@ -2,6 +2,7 @@ package io.bumpless.manager;
 
 import io.bumpless.manager.artifact.ArtifactCoordinator;
 import io.bumpless.manager.artifact.ArtifactReplica;
+import io.bumpless.manager.cluster.Layout;
 import io.bumpless.manager.cluster.NodeMonitor;
 import io.bumpless.manager.health.UtilizationCheck;
 import io.bumpless.manager.maintenance.RepairCache;
@@ -100,11 +101,12 @@ public final class Manager implements Role, ReplicatedLog.StateMachine {
     } else if (leader != null && message instanceof TraceReply reply) {
       leader.getContext().traces().handleReply(sender, reply);
     } else if (leader != null && message instanceof GatewayReport.LocateOutputs(var names)) {
-      environment
-          .transport()
-          .send(
-              sender,
-              leader.getOutputLocator().locateOutputs(state.getDesired().deployment(), names));
+      Layout layout = leader.getContext().monitor().getLayout();
+      if (layout != null) {
+        environment
+            .transport()
+            .send(sender, leader.getOutputLocator().locateOutputs(layout, names));
+      }
     } else if (leader != null && message instanceof GatewayReport.SignalOutcome answer) {
       leader.getSignals().handleOutcome(answer.offer(), answer.outcome());
     } else if (leader != null) {

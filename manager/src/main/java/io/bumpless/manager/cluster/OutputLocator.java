@@ -19,7 +19,11 @@ public final class OutputLocator {
   private final Map<String, Integer> streamIdsByName = new HashMap<>();
   private long indexedEpoch;
 
-  public GatewayCommand.OutputLocations locateOutputs(Deployment deployment, List<String> names) {
+  /**
+   * A route has the new hosts of a move early, because the old ones stop soon after it is applied.
+   */
+  public GatewayCommand.OutputLocations locateOutputs(Layout layout, List<String> names) {
+    Deployment deployment = layout.getDesired().deployment();
     List<GatewayCommand.OutputLocation> locations = new ArrayList<>();
     List<String> unknownNames = new ArrayList<>();
     for (String name : names) {
@@ -29,7 +33,9 @@ public final class OutputLocator {
       } else {
         locations.add(
             new GatewayCommand.OutputLocation(
-                name, component.profile().outputType(), createRoute(component)));
+                name,
+                component.profile().outputType(),
+                createRoute(layout.getOverlap().getComponent(component.streamId()))));
       }
     }
     return new GatewayCommand.OutputLocations(
