@@ -25,7 +25,16 @@ The rate has no limit because the batch grows with it. A change that is committe
   Copies of that stream are compared, so it has only the epochs of the activation in force, which every member knows whatever it has discarded. A worker that misses a whole activation, four ticks or more, learns it from the managers.
 - Gateways report every epoch that their assignment does not show as applied. A cut stays before the lowest, and one log entry applies a batch.
 
+## A group that switches alone
+
+It needs no votes, so its attempt is also its go, and a no-go cannot occur. The lead remains only so that the members know the new revision when they start the activation tick: two ticks at 20 Hz instead of four, and four at 120 Hz instead of seven.
+A stored attempt without that mark still waits for its separate go. The shorter change exposed a race: a subscription learned the new hosts of a move only once that was applied, about when the old ones stop.
+
+## What activation costs the cycles
+
+Nothing that the simulator can measure. With `connected-stalls-large` at a stall scale of 1.5 and 240 swaps, the mean latency of the ticks from T-7 to T+3 was 31.5 to 32.6 ms, against 32.1 elsewhere, and none was missed.
+
 ## Model
 
-`activation.pml` has 5.1 million states with two groups, two epochs and nine ticks. It finds four further planted bugs: an attempt that omits an earlier epoch, a go that repeats one, a batch of dependent changes, and a cut that
+`activation.pml` has 5.1 million states with two groups, two epochs and nine ticks. It finds five further planted bugs: a go without votes beside other groups, an attempt that omits an earlier epoch, a go that repeats one, a batch of dependent changes, and a cut that
 stays only before the newest epoch. `SealingFaultTest` now commits epochs while others are pending, and checks that all members report one tick for each.
