@@ -115,6 +115,14 @@ public final class Migration extends ReferenceCounted implements TableSet.WriteO
     return hasSeenPass && requireNonNull(pass).isComplete();
   }
 
+  /**
+   * Returns true if a switch may be scheduled. Unlike {@link #isReady}, that leaves out the large
+   * records that steps keep writing, whose conversion can end only after the last step.
+   */
+  public boolean isKeepingUp() {
+    return isReady() || (hasSeenPass && requireNonNull(pass).isKeepingUp());
+  }
+
   /** Returns why the current state has no conversion, or null if no failure is known. */
   public @Nullable String getFailure() {
     catchUp();
@@ -150,6 +158,10 @@ public final class Migration extends ReferenceCounted implements TableSet.WriteO
   public State finish() {
     addReference();
     try {
+      catchUp();
+      if (hasSeenPass) {
+        requireNonNull(pass).convertStaleRecords();
+      }
       if (!isReady()) {
         throw new IllegalStateException("the migration is not ready");
       }

@@ -16,18 +16,20 @@ import io.bumpless.sdk.RecordConverter;
 import io.bumpless.sdk.Setup;
 import io.bumpless.sdk.Table;
 import java.nio.ByteBuffer;
+import java.nio.LongBuffer;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.stream.LongStream;
 import java.util.zip.CRC32;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MigrationTest {
+  private static final int LARGE_RECORD_COUNT = 20;
   private static final int RECORD_COUNT = 5000;
   private static final long INVALID = -1;
 
@@ -114,19 +116,59 @@ class MigrationTest {
     assertIncremented(migration.finish());
   }
 
+  /** Bug 63. */
   @Test
-  @ExpectedToFail("Bug 63: every step waits for the conversion of the records that it has written")
-  void convertsARecordThatEveryStepWritesOnlyAtTheSwitch() {
+  void stepsConvertNoneOfTheManyLargeRecordsThatEachOfThemWrites() {
     AtomicInteger conversionCount = new AtomicInteger();
-    try (Migration migration = startIncrement(conversionCount::incrementAndGet)) {
+    try (State large = createState(createLargeWriter(LARGE_RECORD_COUNT));
+        Migration migration = createLargeSuccessor(conversionCount).startMigration(large)) {
+      Instance writer = createLargeWriter(LARGE_RECORD_COUNT);
       migration.advance(Long.MAX_VALUE);
-      conversionCount.set(0);
 
-      for (int value = 0; value < 10; value++) {
-        setValue(7, value);
+      for (long value = 1; value <= 10; value++) {
+        conversionCount.set(0);
+        runStep(writer, large, value, createValue(value));
+        assertThat(migration.isKeepingUp()).isTrue();
+        assertThat(migration.isReady()).isFalse();
+        assertThat(conversionCount).hasValue(0);
+        migration.advance(Long.MAX_VALUE);
       }
 
-      assertThat(conversionCount).hasValue(0);
+      try (State converted = migration.runToCompletion()) {
+        assertThat(wrap(copyRecords(converted)).asLongBuffer())
+            .isEqualTo(
+                LongBuffer.wrap(LongStream.generate(() -> 11).limit(LARGE_RECORD_COUNT).toArray()));
+      }
+    }
+  }
+
+  @Test
+  void backgroundFindsAnInvalidValueInTheLargeRecordsThatEveryStepWrites() {
+    Instance writer = createLargeWriter(LARGE_RECORD_COUNT);
+    try (State large = createState(writer);
+        Migration migration = createLargeSuccessor(new AtomicInteger()).startMigration(large)) {
+      migration.advance(Long.MAX_VALUE);
+      runStep(writer, large, 0, createValue(INVALID));
+      assertThat(migration.getFailure()).isNull();
+
+      migration.advance(Long.MAX_VALUE);
+      runStep(writer, large, 1, createValue(INVALID));
+
+      assertThat(migration.getFailure()).contains("invalid value");
+    }
+  }
+
+  @Test
+  void migrationDoesNotKeepUpWhileStaleRecordsAccumulate() {
+    Instance writer = createLargeWriter(4);
+    try (State large = createState(writer);
+        Migration migration = createLargeSuccessor(new AtomicInteger()).startMigration(large)) {
+      migration.advance(Long.MAX_VALUE);
+      for (long tick = 0; tick < 4; tick++) {
+        runStep(writer, large, tick, createValue(1));
+      }
+
+      assertThat(migration.isKeepingUp()).isFalse();
     }
   }
 
@@ -302,7 +344,29 @@ class MigrationTest {
     }
   }
 
+  /** Each step writes its input into the next {@code writtenCount} records of 1 MiB. */
+  private static Instance createLargeWriter(int writtenCount) {
+    return createInstance(
+        setup -> {
+          Table table = setup.declareTable("values", 1 << 20, LARGE_RECORD_COUNT);
+          return step -> {
+            for (long offset = 0; offset < writtenCount; offset++) {
+              long index = (step.getTick() * writtenCount + offset) % LARGE_RECORD_COUNT;
+              table.setLong(index, 0, step.getInput(0).getLong(0));
+            }
+          };
+        });
+  }
+
+  private static Instance createLargeSuccessor(AtomicInteger conversionCount) {
+    return createIncrementer(LARGE_RECORD_COUNT, conversionCount::incrementAndGet);
+  }
+
   private Migration startIncrement(Runnable onConvert) {
+    return createIncrementer(RECORD_COUNT, onConvert).startMigration(state);
+  }
+
+  private static Instance createIncrementer(int recordCount, Runnable onConvert) {
     RecordConverter increment =
         (_, source, target) -> {
           onConvert.run();
@@ -311,14 +375,12 @@ class MigrationTest {
           }
           target.setLong(0, source.getLong(0) + 1);
         };
-    Instance successor =
-        createInstance(
-            setup -> {
-              setup.setStateFormat("incremented");
-              setup.declareTable("values", Long.BYTES, RECORD_COUNT);
-              return createMigrating(plan -> plan.convertTable("values", increment));
-            });
-    return successor.startMigration(state);
+    return createInstance(
+        setup -> {
+          setup.setStateFormat("incremented");
+          setup.declareTable("values", Long.BYTES, recordCount);
+          return createMigrating(plan -> plan.convertTable("values", increment));
+        });
   }
 
   private void setValue(long index, long value) {

@@ -6,6 +6,7 @@ import io.bumpless.engine.binding.RecordException;
 import io.bumpless.engine.state.StoredTable;
 import io.bumpless.engine.state.TableSet;
 import io.bumpless.engine.state.UndoLog;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +31,7 @@ public final class Pass {
     this.converters = converters;
     scans = new Scan[converters.size()];
     for (int i = 0; i < scans.length; i++) {
-      scans[i] = new Scan(converters.get(i).getRecordCount(sourceRecordCounts));
+      scans[i] = new Scan(converters.get(i), converters.get(i).getRecordCount(sourceRecordCounts));
     }
   }
 
@@ -39,6 +40,7 @@ public final class Pass {
     long remainingBytes = maxBytes;
     for (int i = 0; i < scans.length; i++) {
       Scan scan = scans[i];
+      scan.staleRecords.advance();
       while (remainingBytes > 0 && !scan.isBlocked && scan.completedIndex < scan.endIndex) {
         remainingBytes -= converters.get(i).advance(scan);
       }
@@ -59,6 +61,19 @@ public final class Pass {
           converter.convert(scans[i].endIndex, converter.getRecordCount(source.getRecordCounts()));
         }
         catchUpTable(converter, scans[i], hasNewWrites);
+        scans[i].staleRecords.catchUp();
+      } catch (RecordException e) {
+        failure = e;
+        failedTableIndex = i;
+      }
+    }
+  }
+
+  /** Converts the stale records on the stepping thread, however many they are. */
+  public void convertStaleRecords() {
+    for (int i = 0; i < scans.length && failure == null; i++) {
+      try {
+        scans[i].staleRecords.convertAll();
       } catch (RecordException e) {
         failure = e;
         failedTableIndex = i;
@@ -85,6 +100,16 @@ public final class Pass {
 
   /** Returns true if the targets are the conversion of the source as of the last catch-up. */
   public boolean isComplete() {
+    return isScanned() && Arrays.stream(scans).allMatch(scan -> scan.staleRecords.isEmpty());
+  }
+
+  /** Like {@link #isComplete}, except for about the large records that the last step wrote. */
+  public boolean isKeepingUp() {
+    return isScanned()
+        && Arrays.stream(scans).allMatch(scan -> scan.staleRecords.isBacklogBounded());
+  }
+
+  private boolean isScanned() {
     for (Scan scan : scans) {
       if (scan.completedIndex < scan.endIndex || scan.deferredStartIndex < scan.deferredEndIndex) {
         return false;
@@ -122,7 +147,7 @@ public final class Pass {
     long deferredEndIndex = scan.deferredEndIndex;
     scan.deferredStartIndex = Long.MAX_VALUE;
     scan.deferredEndIndex = 0;
-    refresh(converter, scan, completedIndex, claimedIndex, deferredStartIndex, deferredEndIndex);
+    refresh(scan, completedIndex, claimedIndex, deferredStartIndex, deferredEndIndex);
     int sourceIndex = converter.getSourceIndex();
     if (!hasNewWrites || sourceIndex < 0) {
       return;
@@ -131,6 +156,7 @@ public final class Pass {
     int recordBytes = table.getLayout().recordBytes();
     UndoLog writes = source.getUndoLog();
     writtenRecords.clear();
+    scan.staleRecords.beginStep();
     for (int entry = writes.getLastEntry(); entry >= 0; entry = writes.getPreviousEntry(entry)) {
       if (writes.getTableIndex(entry) == sourceIndex) {
         long startByte = writes.getWordIndex(entry) * Long.BYTES;
@@ -142,19 +168,14 @@ public final class Pass {
     // A step may write one large record many thousand times.
     writtenRecords.forEachRange(
         (startIndex, endIndex) ->
-            refresh(converter, scan, completedIndex, claimedIndex, startIndex, endIndex));
+            refresh(scan, completedIndex, claimedIndex, startIndex, endIndex));
   }
 
   /** Converts the written records that this thread owns, and defers the claimed ones. */
   private static void refresh(
-      TableConverter converter,
-      Scan scan,
-      long completedIndex,
-      long claimedIndex,
-      long startIndex,
-      long endIndex) {
-    converter.convert(startIndex, Math.min(endIndex, completedIndex));
-    converter.convert(Math.max(startIndex, scan.endIndex), endIndex);
+      Scan scan, long completedIndex, long claimedIndex, long startIndex, long endIndex) {
+    scan.refreshRecords(startIndex, Math.min(endIndex, completedIndex));
+    scan.refreshRecords(Math.max(startIndex, scan.endIndex), endIndex);
     long deferredStartIndex = Math.max(startIndex, completedIndex);
     long deferredEndIndex = Math.min(endIndex, claimedIndex);
     if (deferredStartIndex < deferredEndIndex) {

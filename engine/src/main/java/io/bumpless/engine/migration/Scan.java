@@ -6,7 +6,15 @@ package io.bumpless.engine.migration;
  * background thread.
  */
 final class Scan {
+  /** Converting a smaller record costs about as much as the write that has made it stale. */
+  private static final int MIN_DEFERRED_RECORD_BYTES = 256;
+
   final long endIndex;
+
+  /** Those of the stepping thread's records that await another conversion. */
+  final StaleRecords staleRecords;
+
+  private final TableConverter converter;
 
   /** The background thread has not started to read the records from here on. */
   volatile long claimedIndex;
@@ -24,7 +32,18 @@ final class Scan {
 
   long deferredEndIndex;
 
-  Scan(long endIndex) {
+  Scan(TableConverter converter, long endIndex) {
+    this.converter = converter;
     this.endIndex = endIndex;
+    staleRecords = new StaleRecords(converter);
+  }
+
+  /** Converts written records that belong to the stepping thread, now or later. */
+  void refreshRecords(long firstIndex, long limitIndex) {
+    if (converter.getAccessedBytes() < MIN_DEFERRED_RECORD_BYTES) {
+      converter.convert(firstIndex, limitIndex);
+    } else {
+      staleRecords.addRange(firstIndex, limitIndex);
+    }
   }
 }

@@ -15,6 +15,7 @@ import java.lang.invoke.VarHandle;
 public final class TableConverter {
   private final TableOrigin origin;
   private final StoredTable target;
+  private final int accessedBytes;
   private final int batchRecordCount;
   private final RecordSource backgroundRecords;
   private final RecordSource foregroundRecords;
@@ -34,6 +35,9 @@ public final class TableConverter {
     StoredTable sourceTable = sourceIndex < 0 ? null : source.getTable(sourceIndex);
     backgroundRecords = background.openRecords(tableIndex, sourceTable);
     foregroundRecords = foreground.openRecords(tableIndex, sourceTable);
+    accessedBytes =
+        Math.max(
+            layout.recordBytes(), sourceTable == null ? 0 : sourceTable.getLayout().recordBytes());
     batchRecordCount = RecordSource.getBatchRecordCount(layout);
     backgroundBatch = RecordSource.allocateBatch(layout);
     foregroundBatch = RecordSource.allocateBatch(layout);
@@ -57,6 +61,21 @@ public final class TableConverter {
 
   int getRecordBytes() {
     return origin.getLayout().recordBytes();
+  }
+
+  /** Returns the larger of a record's sizes in the source and the target. */
+  int getAccessedBytes() {
+    return accessedBytes;
+  }
+
+  /** Converts one record into {@code buffer}. Returns false if that fails. */
+  boolean tryConvertInBackground(long index, byte[] buffer) {
+    try {
+      backgroundRecords.readRecords(index, 1, buffer);
+      return true;
+    } catch (RecordException _) {
+      return false;
+    }
   }
 
   /** Converts the next batch on the background thread, and returns its size in bytes. */

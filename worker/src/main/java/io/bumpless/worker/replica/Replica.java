@@ -125,7 +125,7 @@ public final class Replica {
     if (state == null || isStepping() || getNextTick() != tick || revision.getInstance() == null) {
       return false;
     }
-    if (revisions.isHandoffPrepared(revision)) {
+    if (revisions.isHandoffComplete(revision)) {
       saveRestorePoint(revision);
       State previous = state;
       state = revisions.finishHandoff();

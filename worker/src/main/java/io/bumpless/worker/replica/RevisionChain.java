@@ -61,7 +61,7 @@ public final class RevisionChain {
     ReplicaRevision newest = getNewest();
     return newest.getInstance() != null
         && newest.getFailure() == null
-        && (newest == current || (isHandoffPrepared(newest) && !isLoadingPredecessor()));
+        && (newest == current || (isHandingOverTo(newest) && requireNonNull(handoff).isPrepared() && !isLoadingPredecessor()));
   }
 
   /** Until that load ends, nobody knows whether the newest revision would get every input. */
@@ -152,11 +152,15 @@ public final class RevisionChain {
     }
   }
 
-  boolean isHandoffPrepared(ReplicaRevision successor) {
-    return handoff != null && handoff.getSuccessor() == successor && handoff.isPrepared();
+  boolean isHandoffComplete(ReplicaRevision successor) {
+    return isHandingOverTo(successor) && requireNonNull(handoff).isComplete();
   }
 
-  /** Makes the successor of the prepared handoff current, and returns its state. */
+  private boolean isHandingOverTo(ReplicaRevision successor) {
+    return handoff != null && handoff.getSuccessor() == successor;
+  }
+
+  /** Makes the successor of the complete handoff current, and returns its state. */
   State finishHandoff() {
     StateHandoff finished = requireNonNull(handoff);
     State state = finished.finish();

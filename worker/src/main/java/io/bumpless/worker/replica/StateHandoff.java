@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Passes a replica's state to its next revision. With an unchanged format that is a reference.
- * Otherwise a background migration follows the running state, and leaves no work for the switch.
+ * Otherwise a background migration follows the running state, and leaves the switch at
+ * most the large records that the last steps have written.
  */
 public final class StateHandoff {
   private static final long SLICE_BYTES = 2 << 20;
@@ -27,6 +28,7 @@ public final class StateHandoff {
   private @Nullable String lastError;
   private int retryCount;
   private boolean isAdvancing;
+  private boolean hasBeenPrepared;
 
   StateHandoff(State state, ReplicaRevision successor, Pacer pacer, Runnable onPrepared) {
     this.state = state;
@@ -43,8 +45,13 @@ public final class StateHandoff {
   }
 
   /** An error of the JVM is no outcome of the migration, so it must not decide any step. */
-  boolean isPrepared() {
+  boolean isComplete() {
     return migration == null || (migration.isReady() && migration.getError() == null);
+  }
+
+  /** Returns true if it will be complete soon after the last step, whenever that is. */
+  boolean isPrepared() {
+    return migration == null || (migration.isKeepingUp() && migration.getError() == null);
   }
 
   /** Returns why the current state cannot be migrated, or null. */
@@ -53,7 +60,7 @@ public final class StateHandoff {
   }
 
   public WorkerReport.@Nullable Transfer getProgress(int streamId) {
-    return migration == null || migration.isReady()
+    return migration == null || migration.isKeepingUp()
         ? null
         : new WorkerReport.Transfer(
             streamId, true, migration.getCompletedBytes(), migration.getTotalBytes());
@@ -110,10 +117,12 @@ public final class StateHandoff {
   private void finishSlice() {
     isAdvancing = false;
     // Another thread may be stepping. The end of that tick continues the migration.
+    boolean wasPrepared = hasBeenPrepared;
     if (!successor.getReplica().isStepping()) {
       catchUp();
+      hasBeenPrepared |= isPrepared();
     }
-    if (!isAdvancing) {
+    if (!isAdvancing || hasBeenPrepared != wasPrepared) {
       onPrepared.run();
     }
   }
