@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.bumpless.manager.state.ComponentTrust;
 import io.bumpless.manager.state.LogEntry;
 import io.bumpless.manager.state.VersionedCodec;
+import io.bumpless.model.Timing;
 import io.bumpless.protocol.GatewayAssignment;
 import io.bumpless.protocol.StreamRoute;
 import io.bumpless.protocol.WorkerAssignment;
@@ -33,6 +34,39 @@ class CutTest {
     assertThat(cluster.gateways.getFirst().assignment.groups())
         .extracting(GatewayAssignment.GroupPlan::cutTick)
         .containsExactly(tick);
+  }
+
+  /** Whole snapshots of this state would be 20 s apart. */
+  @Test
+  void waitsForTheInputsOfALoadingReplicaAsLongAsWholeSnapshotsWould() {
+    cluster.network.getComponent("filter-0").params.put("state_bytes", "200000000");
+    cluster.applyChange("grow");
+    cluster.takeCheckpoint();
+    long firstTick = cluster.takeCheckpoint();
+    cluster.workers.forEach(worker -> worker.unreceivedTick = firstTick + 1);
+
+    for (int count = 0; count < 2; count++) {
+      cluster.takeCheckpoint();
+      assertThat(cluster.getComponent("filter-0").cutTick()).isEqualTo(firstTick);
+    }
+    long lastTick = cluster.takeCheckpoint();
+
+    assertThat(cluster.getComponent("filter-0").cutTick()).isEqualTo(lastTick);
+  }
+
+  @Test
+  void intervalFollowsTheRecoveryTime() {
+    cluster.network.getComponent("filter-0").wcetUs = 20_000;
+    cluster.applyChange("busy");
+    assertThat(listIntervalsUs()).containsOnly(10_000_000L);
+
+    Timing timing = cluster.network.timing;
+    cluster.network.timing =
+        new Timing(timing.rateHz(), timing.deadlineUs(), timing.inputWaitUs(), 10);
+    cluster.applyChange("quicker");
+    cluster.runSeconds(1);
+
+    assertThat(listIntervalsUs()).contains(5_000_000L);
   }
 
   @Test
@@ -199,5 +233,12 @@ class CutTest {
 
     assertThat(cluster.getComponent("filter-0").hosting().getHolders())
         .containsOnly("worker-2", "worker-3");
+  }
+
+  private List<Long> listIntervalsUs() {
+    return cluster.workers.stream()
+        .flatMap(FakeWorker::listRegions)
+        .map(region -> region.checkpoints().intervalUs())
+        .toList();
   }
 }

@@ -41,6 +41,7 @@ final class FakeWorker implements Role {
   boolean storesCheckpoints = true;
   int maxInspectionResultCount = Integer.MAX_VALUE;
   long checkpointTick;
+  long unreceivedTick = Long.MAX_VALUE;
   long clusterRevision;
   StepStatistics steps = StepStatistics.EMPTY;
   List<ReplicaReport.Crash> crashes = List.of();
@@ -99,7 +100,7 @@ final class FakeWorker implements Role {
         ? WorkerReport.InspectionResult.createRefusal("the class cannot be loaded")
         : new WorkerReport.InspectionResult(
             new ComponentProfile(
-                8,
+                Long.parseLong(candidate.definition().params().getOrDefault("state_bytes", "8")),
                 true,
                 "",
                 candidate.definition().params().getOrDefault("output_type", ""),
@@ -125,7 +126,10 @@ final class FakeWorker implements Role {
         receiver.version,
         new ReplicaReport(
             listRegions()
-                .map(region -> new ReplicaReport.Progress(region.regionId(), Long.MAX_VALUE))
+                .map(
+                    region ->
+                        new ReplicaReport.Progress(
+                            region.regionId(), Long.MAX_VALUE, unreceivedTick))
                 .toList(),
             laggingIds,
             new int[0],
@@ -228,7 +232,7 @@ final class FakeWorker implements Role {
                     image.minTick(), new int[] {image.streamId()}, new int[1]));
   }
 
-  private Stream<WorkerAssignment.RegionPlan> listRegions() {
+  Stream<WorkerAssignment.RegionPlan> listRegions() {
     return assignment == null ? Stream.empty() : assignment.regions().stream();
   }
 

@@ -28,8 +28,13 @@ public record ReplicaReport(
     StreamReport streams,
     Map<Integer, String> unmigratedFormats,
     boolean isDiskVerified) {
-  /** The lowest next tick of a region's live replicas, or {@link Long#MAX_VALUE} without any. */
-  public record Progress(int regionId, long nextTick) {}
+  /**
+   * How far a region's replicas are. Either tick is {@link Long#MAX_VALUE} without such replicas.
+   *
+   * @param nextTick the lowest of the live replicas
+   * @param unreceivedTick the first one whose inputs a loading or lagging replica has yet to get
+   */
+  public record Progress(int regionId, long nextTick, long unreceivedTick) {}
 
   /**
    * A step that exhausts this machine.

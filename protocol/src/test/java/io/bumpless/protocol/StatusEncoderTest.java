@@ -78,7 +78,7 @@ class StatusEncoderTest {
         1000 * id,
         3,
         new ReplicaReport(
-            List.of(new ReplicaReport.Progress(1, 300 + id)),
+            List.of(new ReplicaReport.Progress(1, 300 + id, Long.MAX_VALUE)),
             new int[] {5},
             new int[0],
             new int[0],

@@ -40,7 +40,8 @@ class LargeFragmentTest {
     ReplicaReport report = runTicks(Duration.ofMillis(50)).replicas();
 
     assertThat(report.laggingStreamIds()).isEmpty();
-    assertThat(report.regions()).containsExactly(new ReplicaReport.Progress(GROUP, END_TICK));
+    assertThat(report.regions())
+        .containsExactly(new ReplicaReport.Progress(GROUP, END_TICK, Long.MAX_VALUE));
   }
 
   private static WorkerReport.Status runTicks(Duration interval) {

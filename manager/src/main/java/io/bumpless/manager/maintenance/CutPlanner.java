@@ -9,7 +9,10 @@ import io.bumpless.manager.state.LogEntry;
 import io.bumpless.manager.state.Region;
 import io.bumpless.manager.state.SavedStates;
 import io.bumpless.protocol.GatewayAssignment;
+import io.bumpless.protocol.ReplicaReport;
+import io.bumpless.protocol.WorkerReport;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -29,6 +32,7 @@ final class CutPlanner {
   private final Deployment deployment;
   private final Observation observation;
   private final SnapshotVote snapshots;
+  private final Map<Integer, Long> unreceivedTicksByRegion = new HashMap<>();
 
   CutPlanner(Evidence evidence) {
     this.evidence = evidence;
@@ -36,6 +40,13 @@ final class CutPlanner {
     deployment = layout.getDesired().deployment();
     observation = evidence.observation;
     snapshots = evidence.snapshots;
+    for (WorkerReport.Status status : observation.workers().values()) {
+      for (ReplicaReport.Progress progress : status.replicas().regions()) {
+        if (progress.unreceivedTick() != Long.MAX_VALUE) {
+          unreceivedTicksByRegion.merge(progress.regionId(), progress.unreceivedTick(), Math::min);
+        }
+      }
+    }
   }
 
   /**
@@ -68,8 +79,19 @@ final class CutPlanner {
         components.stream().mapToLong(this::findUnsavedActivationTick).min().orElse(Long.MAX_VALUE);
     return candidates.descendingSet().stream()
         .filter(tick -> tick >= firstTick && tick < endTick)
+        .filter(tick -> !deletesAwaitedInputs(region, applied, tick))
         .flatMap(tick -> createCut(region, applied.groups(), components, tick).stream())
         .findFirst();
+  }
+
+  /**
+   * A replica buffers only so many inputs while it copies a large state, and would have to copy it
+   * again without the others. It delays a cut at most as long as whole snapshots would.
+   */
+  private boolean deletesAwaitedInputs(Region region, Region applied, long tick) {
+    return tick >= unreceivedTicksByRegion.getOrDefault(region.getId(), Long.MAX_VALUE)
+        && tick - Math.max(applied.getCutTick(), getFirstActivationTick(applied))
+            < layout.getCheckpointSchedules().getLongestIntervalTicks(applied);
   }
 
   /**

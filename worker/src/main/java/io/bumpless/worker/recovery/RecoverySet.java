@@ -2,6 +2,7 @@ package io.bumpless.worker.recovery;
 
 import io.bumpless.engine.State;
 import io.bumpless.protocol.Epoch;
+import io.bumpless.protocol.ReplicaReport;
 import io.bumpless.protocol.StreamRoute;
 import io.bumpless.protocol.WorkerReport;
 import io.bumpless.stream.Subscription;
@@ -9,6 +10,7 @@ import io.bumpless.worker.fragment.Fragment;
 import io.bumpless.worker.fragment.FragmentHost;
 import io.bumpless.worker.replica.Replica;
 import io.bumpless.worker.replica.ReplicaServices;
+import io.bumpless.worker.replica.ReplicaState;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -40,6 +42,7 @@ public final class RecoverySet {
   private final List<Recovery> recoveries = new ArrayList<>();
   private Map<Fragment, Long> ticksAtStallCheck = Map.of();
   private long nextStallCheckNs;
+  private long unreceivedTick = Long.MAX_VALUE;
 
   /**
    * {@code betweenTicks} runs an action once none of the given replicas is in the middle of a tick.
@@ -91,11 +94,16 @@ public final class RecoverySet {
     List<Replica> lagging = new ArrayList<>();
     List<Subscription> expiredInputs = new ArrayList<>();
     Set<Fragment> unmoved = findUnmovedFragments(fragments);
+    unreceivedTick = Long.MAX_VALUE;
     for (Fragment fragment : fragments) {
       if (fragment.checkProgress()) {
         continue;
       }
       Replica first = fragment.getReplicas().getFirst();
+      if (isAwaitingBacklog(fragment, first)) {
+        unreceivedTick =
+            Math.min(unreceivedTick, fragment.getNextTick() + fragment.getBacklogTicks());
+      }
       if (first.getState() == null
           || first.getNextTick() != fragment.getNextTick()
           || !Collections.disjoint(recovering, fragment.getReplicas())) {
@@ -139,6 +147,11 @@ public final class RecoverySet {
     return collectReplicas(Recovery::isCopying);
   }
 
+  /** Returns the {@link ReplicaReport.Progress#unreceivedTick} as of the last check. */
+  public long getUnreceivedTick() {
+    return unreceivedTick;
+  }
+
   public void collectProgress(List<WorkerReport.Transfer> transfers) {
     recoveries.forEach(recovery -> recovery.collectProgress(transfers));
   }
@@ -177,6 +190,14 @@ public final class RecoverySet {
   private boolean mustSaveRemovedState(Replica replica) {
     return replica.getRevisions().getRemovalTick() != Epoch.NOT_ACTIVATED
         && services.savedStates().hasMissingVote(replica.getStreamId());
+  }
+
+  /** Returns true if {@code first} has or gets a state, and can still get the ticks after it. */
+  private static boolean isAwaitingBacklog(Fragment fragment, Replica first) {
+    ReplicaState state = first.getReplicaState();
+    return (state == ReplicaState.LOADING || state == ReplicaState.CATCHING_UP)
+        && first.getNextTick() == fragment.getNextTick()
+        && fragment.getNextTick() + fragment.getBacklogTicks() > first.getPlan().cutTick();
   }
 
   private static boolean isCopyFaster(Fragment fragment) {

@@ -102,7 +102,11 @@ public final class StatusBuilder {
         region.getReplicas().values().forEach(replica -> addReplica(region, replica));
       }
       int regionId = region.getPlan().regionId();
-      regions.add(new ReplicaReport.Progress(regionId, nextTicksByRegion.get(regionId)));
+      regions.add(
+          new ReplicaReport.Progress(
+              regionId,
+              nextTicksByRegion.get(regionId),
+              region.getRecoveries().getUnreceivedTick()));
       region.getRecoveries().collectProgress(transfers);
       if (region.isPlanApplied()) {
         crashes.addAll(region.listCrashes());

@@ -61,7 +61,10 @@ public final class RevisionChain {
     ReplicaRevision newest = getNewest();
     return newest.getInstance() != null
         && newest.getFailure() == null
-        && (newest == current || (isHandingOverTo(newest) && requireNonNull(handoff).isPrepared() && !isLoadingPredecessor()));
+        && (newest == current
+            || (isHandingOverTo(newest)
+                && requireNonNull(handoff).isPrepared()
+                && !isLoadingPredecessor()));
   }
 
   /** Until that load ends, nobody knows whether the newest revision would get every input. */

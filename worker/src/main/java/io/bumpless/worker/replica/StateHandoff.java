@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Passes a replica's state to its next revision. With an unchanged format that is a reference.
- * Otherwise a background migration follows the running state, and leaves the switch at
- * most the large records that the last steps have written.
+ * Otherwise a background migration follows the running state, and leaves the switch at most the
+ * large records that the last steps have written.
  */
 public final class StateHandoff {
   private static final long SLICE_BYTES = 2 << 20;
