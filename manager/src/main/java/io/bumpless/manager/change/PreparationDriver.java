@@ -27,6 +27,11 @@ final class PreparationDriver extends ChangeDriver {
   /** The same for a {@link Straggler.Kind#SPARE}. */
   private static final long SPARE_TIMEOUT_NS = 200_000_000;
 
+  /**
+   * Among hundreds of machines, some third rehearsal is always slow, so this delays each change.
+   */
+  private static final long THIRD_REHEARSAL_TIMEOUT_NS = 50_000_000;
+
   private enum RarePath {
     CHANGE_DEFERRED
   }
@@ -162,7 +167,7 @@ final class PreparationDriver extends ChangeDriver {
       return;
     }
     List<String> warnings =
-        straggler == null || straggler.kind() == Straggler.Kind.SPARE
+        straggler == null || !straggler.reducesRedundancy()
             ? List.of()
             : List.of("it was committed with reduced redundancy: " + straggler.reason());
     warnings.forEach(warning -> LOGGER.warn("Change {}: {}", change.getId(), warning));
@@ -185,9 +190,12 @@ final class PreparationDriver extends ChangeDriver {
       return true;
     }
     return waitedNs
-        < (straggler.kind() == Straggler.Kind.SPARE || hasAwaitedStraggler
-            ? SPARE_TIMEOUT_NS
-            : STRAGGLER_TIMEOUT_NS);
+        < switch (straggler.kind()) {
+          case SECOND_REHEARSAL, REPLICA ->
+              hasAwaitedStraggler ? SPARE_TIMEOUT_NS : STRAGGLER_TIMEOUT_NS;
+          case SPARE -> SPARE_TIMEOUT_NS;
+          case THIRD_REHEARSAL -> THIRD_REHEARSAL_TIMEOUT_NS;
+        };
   }
 
   private void recordBlocker(Transition transition, String waitReason) {

@@ -10,7 +10,14 @@ public record Straggler(Kind kind, String reason) {
     /** A replica of an edited component, or the check of a delayed input's consumer. */
     REPLICA,
 
-    /** No redundancy: a third rehearsal, or a spare copy for the moment until it has the plan. */
-    SPARE
+    /** A spare copy, for the moment until its node has the plan. */
+    SPARE,
+
+    /** Nothing but a further rehearsal, by a replica that can step without it. */
+    THIRD_REHEARSAL
+  }
+
+  boolean reducesRedundancy() {
+    return kind == Kind.SECOND_REHEARSAL || kind == Kind.REPLICA;
   }
 }

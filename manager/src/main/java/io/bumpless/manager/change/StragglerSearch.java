@@ -53,11 +53,11 @@ final class StragglerSearch {
                     .or(this::findDelayedCheck)
                     .or(() -> outdatedNode.flatMap(_ -> findDelayedLinkWithoutPlan()))
                     .map(reason -> new Straggler(Straggler.Kind.REPLICA, reason)))
+        .or(() -> outdatedNode.map(reason -> new Straggler(Straggler.Kind.SPARE, reason)))
         .or(
             () ->
-                outdatedNode
-                    .or(() -> findThirdRehearsal(edits))
-                    .map(reason -> new Straggler(Straggler.Kind.SPARE, reason)));
+                findThirdRehearsal(edits)
+                    .map(reason -> new Straggler(Straggler.Kind.THIRD_REHEARSAL, reason)));
   }
 
   /**
