@@ -28,9 +28,9 @@ class HostingTest {
   @Test
   void moveWithAFourthReplicaIndexLowersNoQuorum() {
     Hosting hosting = Hosting.NONE.addTargets(List.of("a", "b", "c"), 3);
-    Hosting moving = hosting.addTargets(List.of("b", "c", "d"));
+    Hosting moving = hosting.addTargets(List.of("b", "c", "d")).addTargets(List.of("a", "d", "e"));
 
-    assertThat(moving.voters()).containsExactly("a", "b", "c");
+    assertThat(moving.voters()).containsExactly("a", "b", "c", "d");
     assertThat(moving.isQuorumLowered()).isFalse();
     assertThat(hosting.withVoters(List.of("a")).isQuorumLowered()).isTrue();
   }
