@@ -97,7 +97,10 @@ public final class NodeJvm {
       options.addAll(List.of("-XX:NewSize=42m", "-XX:NewRatio=3", "-XX:GCTimeRatio=19"));
     } else {
       // Component state is off the heap, so a small young generation is collected in milliseconds.
-      options.addAll(List.of("-Xmn42m", "-XX:-UseAdaptiveSizePolicy", "-XX:ParallelGCThreads=1"));
+      options.addAll(List.of("-XX:-UseAdaptiveSizePolicy", "-XX:ParallelGCThreads=1"));
+      // A busy gateway's recent seal records and results must fit the survivor space.
+      boolean isLargeGateway = role == NodeRole.GATEWAY && !isSharingCores(sameRoleCount);
+      options.add(isLargeGateway ? "-Xmn168m" : "-Xmn42m");
       // Code that runs once per tick or per change would otherwise stay interpreted for long.
       options.add("-XX:CompileThresholdScaling=0.2");
       options.addAll(List.of("-XX:C1MaxInlineSize=70", "-XX:C1InlineStackLimit=20"));
