@@ -208,6 +208,25 @@ class ConnectedChangesTest {
     cluster.awaitState("second", ChangeState.APPLIED);
   }
 
+  @Test
+  void theThrottleSpacesConcurrentChanges() {
+    Consumer<TestNetwork> chains = ConnectedChangesTest::addChains;
+    submitEdit("chains", false, chains);
+    cluster.awaitState("chains", ChangeState.APPLIED);
+    for (int index = 0; index < 1_024; index++) {
+      submitEdit("empty-" + index, false, _ -> {});
+      cluster.awaitState("empty-" + index, ChangeState.APPLIED);
+    }
+    submitChainEdit("left", false, createUpgrade("left-3"));
+    submitChainEdit("right", false, createUpgrade("right-3"));
+
+    cluster.awaitState("left", ChangeState.APPLIED);
+    long leftUs = cluster.simulation.getUnixUs();
+    cluster.awaitState("right", ChangeState.APPLIED);
+
+    assertThat(cluster.simulation.getUnixUs() - leftUs).isBetween(4_000_000L, 6_000_000L);
+  }
+
   private static void pinSteps(TestNetwork network, long... wcetsUs) {
     for (int index = 0; index < wcetsUs.length; index++) {
       network.getComponent("control-" + index).wcetUs = wcetsUs[index];

@@ -123,17 +123,17 @@ class CutTest {
 
   @Test
   void changesSlowDownUntilACutRetiresTheirEpochs() {
-    for (int index = 0; index < 256; index++) {
+    for (int index = 0; index < 1_024; index++) {
       assertThat(measureSwapMs(index)).isLessThan(1_000);
     }
-    assertThat(measureSwapMs(256)).isBetween(5_000L, 7_000L);
+    assertThat(measureSwapMs(1_024)).isBetween(5_000L, 7_000L);
 
     // The cut needs the restore point of the last swap.
     cluster.runSeconds(2);
     cluster.takeCheckpoint();
 
     assertThat(cluster.getComponent("filter-0").revisions()).hasSize(1);
-    assertThat(measureSwapMs(257)).isLessThan(1_000);
+    assertThat(measureSwapMs(1_025)).isLessThan(1_000);
   }
 
   private long measureSwapMs(int index) {

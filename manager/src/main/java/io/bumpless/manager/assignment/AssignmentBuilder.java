@@ -63,7 +63,7 @@ public final class AssignmentBuilder {
     streamIds.forEach(streamId -> updateComponent(streamId, layout));
     workers.updateEpochs(layout);
     workers.updateSavedStates(layout);
-    workers.updatePrivateEntries(layout, summariesByRegion.values());
+    workers.updatePrivateEntries(layout, summariesByRegion.values(), fragments.getSteps());
     gateways.updatePrivateEntries(layout.getDesired());
     previous = layout;
     Map<String, Delta> deltasByNode = new LinkedHashMap<>();

@@ -38,7 +38,7 @@ final class PreparationPlanner {
   private final Map<String, Part> partsByWorker = new HashMap<>();
 
   /** {@code table} must have the subscriptions of components and fragments, and no others. */
-  PreparationPlanner(EntryTable table, Layout layout) {
+  PreparationPlanner(EntryTable table, Layout layout, StepGraph steps) {
     this.table = table;
     regions = layout.getRegionMap();
     overlap = regions.getDeployment();
@@ -47,11 +47,11 @@ final class PreparationPlanner {
       // Without an entry, no worker reports the epoch as prepared.
       if (scope.findAwaitedPredecessor().isEmpty()) {
         addTransition(scope);
-        DelayedChecks checks = new DelayedChecks(scope, overlap);
-        for (Region region : regions.getRegions()) {
+        for (DelayedCheck check :
+            new DelayedChecks(scope, overlap, steps::getConsumerIds).getChecks()) {
           checksByRegion
-              .computeIfAbsent(region.getId(), _ -> new ArrayList<>())
-              .addAll(checks.planChecks(region));
+              .computeIfAbsent(regions.getRegion(check.streamId()).getId(), _ -> new ArrayList<>())
+              .add(check);
         }
       }
     }

@@ -147,7 +147,7 @@ final class WorkerEntries {
    * A worker's latest epoch is that of its own regions, so a change elsewhere sends it nothing.
    * Call it after all other updates.
    */
-  void updatePrivateEntries(Layout layout, Collection<RegionSummary> regions) {
+  void updatePrivateEntries(Layout layout, Collection<RegionSummary> regions, StepGraph steps) {
     workers.forEach(worker -> table.setContribution(worker, Contribution.NONE));
     Map<String, Long> latestEpochsByWorker = new HashMap<>();
     for (RegionSummary summary : regions) {
@@ -155,7 +155,7 @@ final class WorkerEntries {
         latestEpochsByWorker.merge(worker, summary.latestEpoch(), Math::max);
       }
     }
-    PreparationPlanner preparations = new PreparationPlanner(table, layout);
+    PreparationPlanner preparations = new PreparationPlanner(table, layout, steps);
     for (String worker : workers) {
       PreparationPlanner.Part part = preparations.getPart(worker);
       part.entries()

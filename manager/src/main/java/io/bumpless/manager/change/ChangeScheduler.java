@@ -23,6 +23,7 @@ public final class ChangeScheduler {
   private final PlanningService planning;
 
   private final CommitQueue commits;
+  private final EpochThrottle throttle = new EpochThrottle();
 
   private Map<String, ChangeDriver> driversById = new LinkedHashMap<>();
   private List<ActivationBatch> batches = List.of();
@@ -83,6 +84,10 @@ public final class ChangeScheduler {
     } else {
       commits.addCommit(transition, approval);
     }
+  }
+
+  EpochThrottle getThrottle() {
+    return throttle;
   }
 
   CommitQueue getCommits() {

@@ -211,16 +211,7 @@ final class PlanningDriver extends ChangeDriver {
         checkTimeout(plan.transition(), waitReason.get());
         return;
       }
-      Optional<String> delay =
-          EpochThrottle.describeDelay(
-              change,
-              plan.transition(),
-              context.getState().getDesired().deployment(),
-              getMonotonicNs() - stateStartNs);
-      if (delay.isPresent()) {
-        planningStep = PlanningStep.INSPECTED;
-        pause(PROPOSAL_RETRY_NS);
-        context.waitReasonsByQueuedChange().put(change.getId(), delay.get());
+      if (waitsForCut(plan.transition())) {
         return;
       }
       if (!plan.earlyMoves().isEmpty()) {
@@ -235,7 +226,7 @@ final class PlanningDriver extends ChangeDriver {
       originsByStream.replaceAll((_, image) -> holders.addHolders(image));
       propose(
           new LogEntry.Prepare(
-              plan.transition(),
+              plan.transition().withoutUneditedGroups(),
               originsByStream,
               RestorePoints.planRestorePoint(
                   change,
@@ -262,26 +253,53 @@ final class PlanningDriver extends ChangeDriver {
     if (found != null) {
       conflict = found;
       conflictNs = getMonotonicNs();
-      startWait(found.other().changeId(), () -> findInFlight(found.other()) == null);
+      startWait(
+          describeWaitFor(found.other().changeId()), () -> findInFlight(found.other()) == null);
       return true;
     }
     Transition planned = plan.transition();
     PlanningDriver earlier = planned == null ? null : scheduler.findReservation(this, planned);
     if (earlier != null) {
       startWait(
-          earlier.change.getId(),
+          describeWaitFor(earlier.change.getId()),
           () ->
               !scheduler.isCurrent(earlier) || !earlier.reservesRegionsOf(requireNonNull(planned)));
     }
     return earlier != null;
   }
 
-  private void startWait(String changeId, BooleanSupplier hasEnded) {
+  private static String describeWaitFor(String changeId) {
+    return "change " + changeId + " must finish first";
+  }
+
+  /** Starts to wait if the {@link EpochThrottle} delays {@code planned}. */
+  private boolean waitsForCut(Transition planned) {
+    Optional<String> delay = describeThrottleDelay(planned);
+    if (delay.isPresent()) {
+      startWait(delay.get(), () -> describeThrottleDelay(planned).isEmpty());
+    } else {
+      scheduler
+          .getThrottle()
+          .recordStart(planned, context.getState().getDesired().deployment(), getMonotonicNs());
+    }
+    return delay.isPresent();
+  }
+
+  private Optional<String> describeThrottleDelay(Transition planned) {
+    return scheduler
+        .getThrottle()
+        .describeDelay(
+            change,
+            planned,
+            context.getState().getDesired().deployment(),
+            stateStartNs,
+            getMonotonicNs());
+  }
+
+  private void startWait(String reason, BooleanSupplier hasEnded) {
     planningStep = PlanningStep.WAITING;
     hasWaitEnded = hasEnded;
-    context
-        .waitReasonsByQueuedChange()
-        .put(change.getId(), "change " + changeId + " must finish first");
+    context.waitReasonsByQueuedChange().put(change.getId(), reason);
     checkWait();
   }
 

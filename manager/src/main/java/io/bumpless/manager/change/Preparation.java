@@ -161,7 +161,7 @@ public final class Preparation {
 
   /** A worker steps no input of an unknown epoch, so unedited components need the plan too. */
   private Optional<String> findComponentWithoutPlan() {
-    if (layout.getUsedNodes().stream().allMatch(readiness::hasPlan)) {
+    if (layout.getHostings().stream().allMatch(hosting -> hosting.hasQuorum(readiness::hasPlan))) {
       return Optional.empty();
     }
     return layout.getRegions().stream()
@@ -194,7 +194,7 @@ public final class Preparation {
 
   /** Returns the straggler whose absence costs the most. */
   public Optional<Straggler> findStraggler() {
-    return new StragglerSearch(layout.getOverlap(), scope, observation, readiness).findStraggler();
+    return new StragglerSearch(layout, scope, observation, readiness).findStraggler();
   }
 
   private Optional<String> findUnmetPrecondition(GroupPlan group) {

@@ -1,9 +1,11 @@
 package io.bumpless.manager.change;
 
+import io.bumpless.manager.cluster.Layout;
 import io.bumpless.manager.cluster.Observation;
 import io.bumpless.manager.cluster.RehearsalScope;
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.Deployment;
+import io.bumpless.manager.state.Hosting;
 import io.bumpless.manager.state.Transition;
 import io.bumpless.protocol.GatewayAssignment;
 import io.bumpless.protocol.PreparationReport;
@@ -11,6 +13,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Finds the nodes and replicas that a change can do without, but waits for a bounded time. */
@@ -18,17 +21,16 @@ final class StragglerSearch {
   /** The fewest replicas whose results can be compared. */
   private static final int COMPARED_COUNT = 2;
 
+  private final Layout layout;
   private final Deployment overlap;
   private final RehearsalScope scope;
   private final Observation observation;
   private final ReplicaReadiness readiness;
 
   StragglerSearch(
-      Deployment overlap,
-      RehearsalScope scope,
-      Observation observation,
-      ReplicaReadiness readiness) {
-    this.overlap = overlap;
+      Layout layout, RehearsalScope scope, Observation observation, ReplicaReadiness readiness) {
+    this.layout = layout;
+    overlap = layout.getOverlap();
     this.scope = scope;
     this.observation = observation;
     this.readiness = readiness;
@@ -125,12 +127,20 @@ final class StragglerSearch {
 
   /** The gateways and consumers of a delayed input may be in any region, and need the plan too. */
   private Optional<String> findDelayedLinkWithoutPlan() {
+    Predicate<List<String>> lacksPlan =
+        nodes ->
+            nodes.stream().filter(readiness::hasPlan).count()
+                < Math.min(COMPARED_COUNT, nodes.size());
+    Stream<List<String>> consumerHosts =
+        layout.getHostings().stream().map(Hosting::hosts).noneMatch(lacksPlan)
+            ? Stream.empty()
+            : overlap.listRunningComponents().stream()
+                .filter(component -> !component.spec().definition().delayedInputs().isEmpty())
+                .map(component -> component.hosting().hosts());
     return Stream.concat(
             overlap.groups().values().stream().map(GatewayAssignment.GroupPlan::gateways),
-            overlap.listRunningComponents().stream()
-                .filter(component -> !component.spec().definition().delayedInputs().isEmpty())
-                .map(component -> component.hosting().hosts()))
-        .filter(nodes -> nodes.stream().filter(readiness::hasPlan).count() < COMPARED_COUNT)
+            consumerHosts)
+        .filter(lacksPlan)
         .flatMap(nodes -> findOutdatedNode(nodes).stream())
         .findFirst();
   }

@@ -1,20 +1,22 @@
 package io.bumpless.manager.cluster;
 
-import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.Deployment;
-import io.bumpless.manager.state.Region;
 import io.bumpless.protocol.WorkerAssignment;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
+import java.util.TreeSet;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import org.agrona.collections.IntHashSet;
 
 /**
  * Finds the unchanged components that read a rehearsed one as a delayed input, and those downstream
@@ -22,61 +24,75 @@ import java.util.function.BiConsumer;
  */
 public final class DelayedChecks {
   private final RehearsalScope scope;
-  private final Set<Integer> rehearsedIds;
+  private final IntFunction<List<Integer>> getConsumerIds;
+  private final Map<Integer, Integer> producerIdsByLink;
 
   /** The streams that are computed, at any later tick, from a delayed input that changes. */
-  private final Set<Integer> derivedIds;
+  private final IntHashSet derivedIds = new IntHashSet();
 
-  public DelayedChecks(RehearsalScope scope, Deployment overlap) {
+  /** For each stream whose new values are available, the links from which they are computed. */
+  private final Map<Integer, Set<Integer>> linkIdsByStream = new HashMap<>();
+
+  private final Map<Integer, WorkerAssignment.DelayedCheck> checksByStream = new LinkedHashMap<>();
+
+  /** {@code getConsumerIds} gives the components that read a stream in any epoch. */
+  public DelayedChecks(
+      RehearsalScope scope, Deployment overlap, IntFunction<List<Integer>> getConsumerIds) {
     this.scope = scope;
-    rehearsedIds = scope.getStreamIds();
-    derivedIds = findDerivedIds(scope, overlap);
+    this.getConsumerIds = getConsumerIds;
+    producerIdsByLink = scope.findLinks(overlap.groups().values(), scope.getStreamIds()::contains);
+    if (!producerIdsByLink.isEmpty()) {
+      collectDerivedIds(scope.findLinks(overlap.groups().values(), _ -> true));
+      planChecks();
+    }
   }
 
   /** Returns each check after those whose outputs it reads, so no checks wait for each other. */
-  public List<WorkerAssignment.DelayedCheck> planChecks(Region region) {
-    long epoch = scope.getTransition().epoch();
-    Map<Integer, Integer> producerIdsByLink =
-        scope.findLinks(region.groups(), rehearsedIds::contains);
-    if (producerIdsByLink.isEmpty()) {
-      return List.of();
-    }
-    // For each stream whose new values are available, the links from which they are computed.
-    Map<Integer, Set<Integer>> linkIdsByStream = new HashMap<>();
-    producerIdsByLink.keySet().forEach(linkId -> linkIdsByStream.put(linkId, Set.of(linkId)));
+  public Collection<WorkerAssignment.DelayedCheck> getChecks() {
+    return checksByStream.values();
+  }
 
-    Map<Integer, WorkerAssignment.DelayedCheck> checksByStream = new LinkedHashMap<>();
-    int previousCount;
-    do {
-      previousCount = checksByStream.size();
-      for (DeployedComponent component : region.components()) {
-        int streamId = component.streamId();
-        WorkerAssignment.Revision revision = scope.findRevision(component);
-        if (revision == null || revision.epoch() == epoch || checksByStream.containsKey(streamId)) {
-          continue;
-        }
-        Set<Integer> linkIds = collectLinkIds(revision.inputStreamIds(), linkIdsByStream);
-        if (linkIds.isEmpty()) {
-          continue;
-        }
-        Map<Integer, Integer> producerIdsByInput = new TreeMap<>();
-        for (int inputId : revision.inputStreamIds()) {
-          if (linkIdsByStream.containsKey(inputId) || rehearsedIds.contains(inputId)) {
-            producerIdsByInput.put(inputId, producerIdsByLink.getOrDefault(inputId, inputId));
-          }
-        }
-        // The workers exchange one set of outputs per stream and epoch.
-        boolean sharesOutputs = !rehearsedIds.contains(streamId);
-        if (sharesOutputs) {
-          linkIdsByStream.put(streamId, linkIds);
-        }
-        checksByStream.put(
-            streamId,
-            new WorkerAssignment.DelayedCheck(
-                epoch, streamId, revision.epoch(), producerIdsByInput, sharesOutputs));
+  private void planChecks() {
+    NavigableSet<Integer> candidateIds = new TreeSet<>();
+    for (int linkId : producerIdsByLink.keySet()) {
+      linkIdsByStream.put(linkId, Set.of(linkId));
+      candidateIds.addAll(getConsumerIds.apply(linkId));
+    }
+    while (!candidateIds.isEmpty()) {
+      int streamId = candidateIds.removeFirst();
+      if (!checksByStream.containsKey(streamId) && addCheck(streamId)) {
+        candidateIds.addAll(getConsumerIds.apply(streamId));
       }
-    } while (checksByStream.size() > previousCount);
-    return List.copyOf(checksByStream.values());
+    }
+  }
+
+  /** Returns true if the component is checked, and others may read the outputs of that. */
+  private boolean addCheck(int streamId) {
+    long epoch = scope.getTransition().epoch();
+    WorkerAssignment.Revision revision = scope.findRevision(streamId);
+    if (revision == null || revision.epoch() == epoch) {
+      return false;
+    }
+    Set<Integer> linkIds = collectLinkIds(revision.inputStreamIds());
+    if (linkIds.isEmpty()) {
+      return false;
+    }
+    Map<Integer, Integer> producerIdsByInput = new TreeMap<>();
+    for (int inputId : revision.inputStreamIds()) {
+      if (linkIdsByStream.containsKey(inputId) || scope.getStreamIds().contains(inputId)) {
+        producerIdsByInput.put(inputId, producerIdsByLink.getOrDefault(inputId, inputId));
+      }
+    }
+    // The workers exchange one set of outputs per stream and epoch.
+    boolean sharesOutputs = !scope.getStreamIds().contains(streamId);
+    if (sharesOutputs) {
+      linkIdsByStream.put(streamId, linkIds);
+    }
+    checksByStream.put(
+        streamId,
+        new WorkerAssignment.DelayedCheck(
+            epoch, streamId, revision.epoch(), producerIdsByInput, sharesOutputs));
+    return sharesOutputs;
   }
 
   /**
@@ -84,8 +100,7 @@ public final class DelayedChecks {
    * would have a new delayed value, and another be computed from the old one. A component may
    * reject that mixture, which it does not get in operation.
    */
-  private Set<Integer> collectLinkIds(
-      List<Integer> inputIds, Map<Integer, Set<Integer>> linkIdsByStream) {
+  private Set<Integer> collectLinkIds(List<Integer> inputIds) {
     Set<Integer> linkIds = new HashSet<>();
     for (int inputId : inputIds) {
       if (linkIdsByStream.containsKey(inputId)) {
@@ -99,34 +114,23 @@ public final class DelayedChecks {
         : linkIds;
   }
 
-  private static Set<Integer> findDerivedIds(RehearsalScope scope, Deployment overlap) {
-    Deque<Integer> frontier =
-        new ArrayDeque<>(
-            scope.findLinks(overlap.groups().values(), scope.getStreamIds()::contains).keySet());
-    if (frontier.isEmpty()) {
-      return Set.of();
-    }
-    Map<Integer, List<Integer>> readerIdsByStream = new HashMap<>();
-    BiConsumer<Integer, Integer> addReader =
-        (readerId, streamId) ->
-            readerIdsByStream.computeIfAbsent(streamId, _ -> new ArrayList<>()).add(readerId);
-    scope.findLinks(overlap.groups().values(), _ -> true).forEach(addReader);
-    for (DeployedComponent component : overlap.components().values()) {
-      WorkerAssignment.Revision revision = scope.findRevision(component);
-      if (revision != null) {
-        revision
-            .inputStreamIds()
-            .forEach(inputId -> addReader.accept(component.streamId(), inputId));
-      }
-    }
-    Set<Integer> derivedIds = new HashSet<>();
+  private void collectDerivedIds(Map<Integer, Integer> allLinks) {
+    Map<Integer, List<Integer>> linkIdsByProducer =
+        allLinks.keySet().stream().collect(Collectors.groupingBy(allLinks::get));
+    Deque<Integer> frontier = new ArrayDeque<>(producerIdsByLink.keySet());
     while (!frontier.isEmpty()) {
-      for (int readerId : readerIdsByStream.getOrDefault(frontier.pop(), List.of())) {
-        if (derivedIds.add(readerId)) {
-          frontier.add(readerId);
+      Integer streamId = frontier.pop();
+      for (Integer linkId : linkIdsByProducer.getOrDefault(streamId, List.of())) {
+        if (derivedIds.add(linkId)) {
+          frontier.add(linkId);
+        }
+      }
+      for (Integer consumerId : getConsumerIds.apply(streamId)) {
+        if (!derivedIds.contains(consumerId) && scope.listInputIds(consumerId).contains(streamId)) {
+          derivedIds.add(consumerId);
+          frontier.add(consumerId);
         }
       }
     }
-    return derivedIds;
   }
 }

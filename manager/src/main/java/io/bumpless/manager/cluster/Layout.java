@@ -3,6 +3,7 @@ package io.bumpless.manager.cluster;
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.Deployment;
 import io.bumpless.manager.state.DesiredState;
+import io.bumpless.manager.state.Hosting;
 import io.bumpless.manager.state.IdMap;
 import io.bumpless.manager.state.Region;
 import io.bumpless.manager.state.RegionMap;
@@ -47,6 +48,9 @@ public final class Layout {
   /** By node, the count of the components that it holds or the groups that it hosts. */
   private final Map<String, Integer> useCountsByNode;
 
+  /** By hosting, the count of the components that have it. Most share one with many others. */
+  private final Map<Hosting, Integer> useCountsByHosting;
+
   private final int disputedCount;
   private final boolean hasUnknownNodes;
 
@@ -63,13 +67,14 @@ public final class Layout {
     this.desired = desired;
     this.topology = topology;
     this.checkpointInterval = checkpointInterval;
-    overlap = desired.createOverlap();
+    RegionMap previousRegions = previous == null ? RegionMap.EMPTY : previous.regions;
+    overlap = desired.createOverlap(previousRegions);
     savedStates = new SavedStateLayout(desired, overlap);
     for (Transition transition : desired.transitions()) {
       rehearsalsByEpoch.put(transition.epoch(), new RehearsalScope(transition, desired, overlap));
     }
     requiredCopyCount = Math.min(COPY_COUNT, topology.getNames(NodeRole.WORKER).size());
-    RegionMap previousRegions = previous == null ? RegionMap.EMPTY : previous.regions;
+
     regions = previousRegions.updateTo(overlap);
     appliedRegions =
         desired.transitions().isEmpty()
@@ -77,9 +82,18 @@ public final class Layout {
             : (previous == null ? regions : previous.appliedRegions).updateTo(desired.deployment());
     useCountsByNode = new HashMap<>(previous == null ? Map.of() : previous.useCountsByNode);
     Deployment before = previousRegions.getDeployment();
+    useCountsByHosting = new HashMap<>(previous == null ? Map.of() : previous.useCountsByHosting);
     countUses(
-        before.components(), overlap.components(), component -> component.hosting().getHolders());
-    countUses(before.groups(), overlap.groups(), GroupPlan::gateways);
+        useCountsByHosting,
+        before.components(),
+        overlap.components(),
+        component -> List.of(component.hosting()));
+    countUses(
+        useCountsByNode,
+        before.components(),
+        overlap.components(),
+        component -> component.hosting().getHolders());
+    countUses(useCountsByNode, before.groups(), overlap.groups(), GroupPlan::gateways);
     int[] changedIds = IdMap.findChangedIds(before.components(), overlap.components());
     checkpointSchedules =
         (previous == null
@@ -165,6 +179,11 @@ public final class Layout {
     return useCountsByNode.keySet();
   }
 
+  /** Returns each hosting of the overlap once. */
+  public Set<Hosting> getHostings() {
+    return useCountsByHosting.keySet();
+  }
+
   /** Returns true if {@code node} is drained and holds no component, so it may stay down. */
   public boolean isRetired(String node) {
     return desired.drainedNodes().contains(node) && !useCountsByNode.containsKey(node);
@@ -202,17 +221,18 @@ public final class Layout {
             .count();
   }
 
-  private <T> void countUses(
-      SortedMap<Integer, T> before, SortedMap<Integer, T> after, Function<T, List<String>> nodes) {
+  private static <T, K> void countUses(
+      Map<K, Integer> counts,
+      SortedMap<Integer, T> before,
+      SortedMap<Integer, T> after,
+      Function<T, List<K>> getKeys) {
     for (int id : IdMap.findChangedIds(before, after)) {
-      List<String> oldNodes = Optional.ofNullable(before.get(id)).map(nodes).orElse(List.of());
-      List<String> newNodes = Optional.ofNullable(after.get(id)).map(nodes).orElse(List.of());
-      if (!oldNodes.equals(newNodes)) {
-        newNodes.forEach(node -> useCountsByNode.merge(node, 1, Integer::sum));
-        oldNodes.forEach(
-            node ->
-                useCountsByNode.computeIfPresent(
-                    node, (_, count) -> count == 1 ? null : count - 1));
+      List<K> oldKeys = Optional.ofNullable(before.get(id)).map(getKeys).orElse(List.of());
+      List<K> newKeys = Optional.ofNullable(after.get(id)).map(getKeys).orElse(List.of());
+      if (!oldKeys.equals(newKeys)) {
+        newKeys.forEach(key -> counts.merge(key, 1, Integer::sum));
+        oldKeys.forEach(
+            key -> counts.computeIfPresent(key, (_, count) -> count == 1 ? null : count - 1));
       }
     }
   }

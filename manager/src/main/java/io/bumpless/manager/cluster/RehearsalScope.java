@@ -13,7 +13,6 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -24,6 +23,7 @@ import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +36,7 @@ public final class RehearsalScope {
   private final Deployment overlap;
 
   /** The pending epochs that the epoch of {@link #transition} does not include. */
-  private final Set<Long> excludedEpochs = new HashSet<>();
+  private final LongHashSet excludedEpochs = new LongHashSet();
 
   private final Set<Integer> streamIds = new LinkedHashSet<>();
   private final long lastActivationTick;
@@ -101,9 +101,12 @@ public final class RehearsalScope {
     return List.copyOf(downstreamIds);
   }
 
-  /** Returns the revision of {@code component} in the epoch, or null if it does not run then. */
-  @Nullable Revision findRevision(DeployedComponent component) {
-    for (Revision revision : component.revisions().reversed()) {
+  /** Returns the revision of a component in the epoch, or null if it does not run then. */
+  @Nullable Revision findRevision(int streamId) {
+    DeployedComponent component = overlap.components().get(streamId);
+    List<Revision> revisions = component == null ? List.of() : component.revisions();
+    for (int index = revisions.size() - 1; index >= 0; index--) {
+      Revision revision = revisions.get(index);
       if (!excludedEpochs.contains(revision.epoch())) {
         return revision.definition() == null ? null : revision;
       }
@@ -192,9 +195,8 @@ public final class RehearsalScope {
   }
 
   /** Returns no input unless the component runs in the epoch. */
-  private List<Integer> listInputIds(int streamId) {
-    DeployedComponent component = overlap.components().get(streamId);
-    Revision revision = component == null ? null : findRevision(component);
+  List<Integer> listInputIds(int streamId) {
+    Revision revision = findRevision(streamId);
     return revision == null ? List.of() : revision.inputStreamIds();
   }
 }

@@ -4,9 +4,13 @@ import io.bumpless.manager.Leader;
 import io.bumpless.manager.LeaderContext;
 import io.bumpless.manager.state.Change;
 import io.bumpless.manager.state.ChangeQueue;
+import io.bumpless.manager.state.Deployment;
 import io.bumpless.manager.state.LogEntry;
+import io.bumpless.manager.state.LogEntry.Origin;
 import io.bumpless.manager.state.RequestDigest;
 import io.bumpless.model.plan.FieldEdit;
+import io.bumpless.model.plan.NetworkDiff;
+import io.bumpless.model.plan.NetworkMerge;
 import io.bumpless.protocol.api.ApiException;
 import io.bumpless.protocol.api.ChangePreview;
 import io.bumpless.protocol.api.ChangeRequest;
@@ -52,13 +56,12 @@ final class ChangeRequests {
     RequestChecks.checkId(request.id());
     RequestChecks.checkUniqueNames(request);
     ChangeRequest edits = request.withCurrentSemantics().withoutUneditedEntries();
+    String contentSha256 = edits.computeContentSha256();
     CompletableFuture<StoredChange> result =
         requests.runRequest(
             context ->
                 enqueueChange(
-                    context, request.id(), new LogEntry.Submit(edits, context.createOrigin(user))));
-    // The caller's thread hashes a large network while the managers store it.
-    String contentSha256 = edits.computeContentSha256();
+                    context, request.id(), createSubmission(context, edits, contentSha256, user)));
     return result.thenApply(
         stored ->
             stored.requireSameContent(
@@ -67,6 +70,25 @@ final class ChangeRequests {
                         known.submission().digest(),
                         RequestDigest.of(request),
                         known.submission().contentSha256().equals(contentSha256))));
+  }
+
+  /**
+   * A whole network is logged as its difference from the running one, unless an unfinished change
+   * may replace that first, or the difference would lose the order of the entries.
+   */
+  private static LogEntry createSubmission(
+      LeaderContext context, ChangeRequest request, String contentSha256, String user) {
+    Deployment deployment = context.getState().getDesired().deployment();
+    Origin origin = context.createOrigin(user);
+    if (request.base() == null && context.getState().getChanges().getUnfinished().isEmpty()) {
+      NetworkDiff diff = NetworkDiff.compute(deployment.network(), request.network());
+      if (diff.components().size() < request.network().components().size() / 2
+          && NetworkMerge.applyEdits(diff, deployment.network()).equals(request.network())) {
+        return new LogEntry.SubmitDifference(
+            request.withEdits(diff), deployment.getEpoch().number(), contentSha256, origin);
+      }
+    }
+    return new LogEntry.Submit(request, origin);
   }
 
   CompletableFuture<ChangeStatus> revertChange(String user, RevertRequest request) {

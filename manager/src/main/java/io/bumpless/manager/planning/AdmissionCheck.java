@@ -30,6 +30,12 @@ final class AdmissionCheck {
   /** The components whose hosts the change must choose. Repair looks after all others. */
   private final Set<String> placedNames = new HashSet<>();
 
+  /**
+   * False while the edits only swap code, and need no more time or memory than the running
+   * versions.
+   */
+  private boolean addsDemand;
+
   /** {@code edited} has the components that are added, edited or reset, in topological order. */
   AdmissionCheck(
       PlanRequest request,
@@ -117,6 +123,16 @@ final class AdmissionCheck {
 
   /** The change must fit whether the changes in progress are applied or rolled back. */
   private Placement.Result planConcurrentChange(Placement placement, Predicate<String> isInScope) {
+    if (!addsDemand && request.diff().keepsEdges()) {
+      Placement.Result swapped =
+          new Placement.Result(
+              newMode,
+              Admission.analyzeChange(request.topology(), runningMode, newMode, cache),
+              List.of());
+      if (swapped.isAdmitted()) {
+        return swapped;
+      }
+    }
     Deployment overlap = request.desired().createOverlap();
     Mode pendingMode =
         Modes.createMode(overlap, running.withDeployment(overlap), request.observation());
@@ -148,6 +164,13 @@ final class AdmissionCheck {
     if (old == null || isReset || !old.spec().hasSamePlacement(spec)) {
       placedNames.add(spec.name());
     }
+    addsDemand |=
+        old == null
+            || placedNames.contains(spec.name())
+            || spec.definition().wcetUs() > old.wcetUs()
+            || !spec.definition().rate().equals(old.spec().definition().rate())
+            || profile.stateBytes() > old.stateBytes()
+            || !profile.stateFormat().equals(old.stateFormat());
     return new Mode.Task(
         spec,
         old == null ? List.of() : old.hosts(),

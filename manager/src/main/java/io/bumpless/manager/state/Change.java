@@ -129,7 +129,12 @@ public record Change(
       @Since(3) List<String> failingNames) {}
 
   static Change createQueued(
-      ChangeRequest request, long sequence, Origin origin, String rolloutId, long autoRevertMs) {
+      ChangeRequest request,
+      String contentSha256,
+      long sequence,
+      Origin origin,
+      String rolloutId,
+      long autoRevertMs) {
     List<String> sha256s =
         Artifacts.collectSha256s(
             request.network().components().stream().map(ComponentSpec::definition));
@@ -142,7 +147,7 @@ public record Change(
             "",
             StateMode.KEEP,
             sha256s,
-            request.computeContentSha256(),
+            contentSha256,
             rolloutId,
             autoRevertMs,
             0,

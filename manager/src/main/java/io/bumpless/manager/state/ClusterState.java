@@ -225,6 +225,7 @@ public final class ClusterState {
     switch (entry) {
       case LogEntry.Submit(ChangeRequest request, Origin origin) ->
           submit(index, request, origin, "");
+      case LogEntry.SubmitDifference difference -> submitDifference(index, difference);
       case LogEntry.StartRollout(Rollout rollout) -> rollouts.add(rollout);
       case LogEntry.StartWave wave -> startWave(index, wave);
       case LogEntry.SetRolloutState update -> setRolloutState(index, update);
@@ -372,14 +373,34 @@ public final class ClusterState {
             null, NetworkDiff.shareComponents(desired.deployment().network(), request.network()));
   }
 
+  private void submitDifference(long index, LogEntry.SubmitDifference difference) {
+    Deployment deployment = desired.deployment();
+    if (deployment.getEpoch().number() == difference.runningEpoch()) {
+      ChangeRequest edits = difference.edits();
+      enqueueRequest(
+          index,
+          edits.withNetworks(null, edits.applyTo(deployment.network())),
+          difference.contentSha256(),
+          difference.origin(),
+          "");
+    }
+  }
+
   private void submit(long index, ChangeRequest request, Origin origin, String rolloutId) {
+    enqueueRequest(
+        index, shareComponents(request), request.computeContentSha256(), origin, rolloutId);
+  }
+
+  private void enqueueRequest(
+      long index, ChangeRequest request, String contentSha256, Origin origin, String rolloutId) {
     long autoRevertMs = Math.max(request.autoRevertMs(), administration.getMinAutoRevertMs());
     // Reverting the first network would leave no network.
     boolean isFirst = desired.deployment().getEpoch().number() == 0;
     enqueue(
         index,
         Change.createQueued(
-            shareComponents(request),
+            request,
+            contentSha256,
             changes.getLastSequence() + 1,
             origin,
             rolloutId,

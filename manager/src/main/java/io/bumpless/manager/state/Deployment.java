@@ -143,6 +143,12 @@ public record Deployment(
 
   /** Returns this with the revisions and hosts of {@code transition} added. */
   public Deployment merge(Transition transition, long activationTick, Network newNetwork) {
+    return merge(transition, activationTick, newNetwork, RegionMap.EMPTY);
+  }
+
+  /** For {@code similar}, see {@link PipelineJoins}. */
+  Deployment merge(
+      Transition transition, long activationTick, Network newNetwork, RegionMap similar) {
     Epoch epoch = new Epoch(transition.epoch(), activationTick);
     SortedMap<Integer, @Nullable DeployedComponent> newComponents = new TreeMap<>();
     for (Transition.Edit edit : transition.edits()) {
@@ -202,7 +208,8 @@ public record Deployment(
             newNetwork,
             append(epochs, epoch).stream().sorted(EPOCH_ORDER).toList(),
             IdMap.applyEdits(components, newComponents),
-            IdMap.applyEdits(groups, newGroups)));
+            IdMap.applyEdits(groups, newGroups)),
+        similar);
   }
 
   Deployment withEpoch(Epoch epoch) {
@@ -233,11 +240,12 @@ public record Deployment(
   }
 
   Deployment withHostings(Map<Integer, Hosting> hostings) {
-    return withholdNewVotes(editComponents(hostings, DeployedComponent::withHosting));
+    return withholdNewVotes(
+        editComponents(hostings, DeployedComponent::withHosting), RegionMap.EMPTY);
   }
 
-  private Deployment withholdNewVotes(Deployment next) {
-    Map<Integer, Hosting> hostings = PipelineJoins.findUnconfirmedHostings(this, next);
+  private Deployment withholdNewVotes(Deployment next, RegionMap similar) {
+    Map<Integer, Hosting> hostings = PipelineJoins.findUnconfirmedHostings(this, next, similar);
     return hostings.isEmpty()
         ? next
         : next.editComponents(hostings, DeployedComponent::withHosting);

@@ -42,9 +42,15 @@ public record DesiredState(
 
   /** Returns the deployment with the revisions and hosts of every transition, not yet activated. */
   public Deployment createOverlap() {
+    return createOverlap(RegionMap.EMPTY);
+  }
+
+  /** Like the other overload, but faster for a move if {@code similar} has the same edges. */
+  public Deployment createOverlap(RegionMap similar) {
     Deployment overlap = deployment;
     for (Transition transition : transitions) {
-      overlap = mergeTransition(overlap, transition, Epoch.NOT_ACTIVATED, deployment.network());
+      overlap =
+          mergeTransition(overlap, transition, Epoch.NOT_ACTIVATED, deployment.network(), similar);
     }
     return overlap;
   }
@@ -55,7 +61,8 @@ public record DesiredState(
         deployment,
         TransitionOrder.rebase(transition, transition.epoch(), List.of(), deployment),
         Epoch.NOT_ACTIVATED,
-        deployment.network());
+        deployment.network(),
+        RegionMap.EMPTY);
   }
 
   /** Returns the unapplied transitions that the epoch of {@code transition} includes. */
@@ -194,7 +201,7 @@ public record DesiredState(
       long index, Transition transition, LogEntry.Apply apply, Network network) {
     long tick = apply.epoch().activationTick();
     Epoch newest = deployment.getEpoch();
-    Deployment merged = mergeTransition(deployment, transition, tick, network);
+    Deployment merged = mergeTransition(deployment, transition, tick, network, RegionMap.EMPTY);
     if (transition.epoch() < newest.number() || tick < newest.activationTick()) {
       merged = merged.withEpoch(new Epoch(lastEpoch + 1, Math.max(tick, newest.activationTick())));
     }
@@ -266,8 +273,12 @@ public record DesiredState(
   }
 
   private Deployment mergeTransition(
-      Deployment base, Transition transition, long activationTick, Network network) {
-    Deployment merged = base.merge(transition, activationTick, network);
+      Deployment base,
+      Transition transition,
+      long activationTick,
+      Network network,
+      RegionMap similar) {
+    Deployment merged = base.merge(transition, activationTick, network, similar);
     return findRestore(transition.changeId())
         .map(restore -> merged.withFailedComponents(Set.copyOf(restore.failedComponents())))
         .orElse(merged);

@@ -56,6 +56,17 @@ public sealed interface LogEntry {
   record Submit(ChangeRequest request, Origin origin) implements LogEntry {}
 
   /**
+   * Queues a change without a base, whose network is the running one with the edits of {@code
+   * edits}. It is void unless {@code runningEpoch} runs.
+   *
+   * @param contentSha256 that of the request for the whole network
+   */
+  @Since(4)
+  record SubmitDifference(
+      ChangeRequest edits, long runningEpoch, String contentSha256, Origin origin)
+      implements LogEntry {}
+
+  /**
    * Queues the undoing of an applied change, ahead of the uncommitted ones that it overlaps.
    *
    * @param logVersion the log format whose rules the revert follows, also in a replay; 0 before

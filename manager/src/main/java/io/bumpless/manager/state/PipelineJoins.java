@@ -19,8 +19,11 @@ final class PipelineJoins {
   /**
    * Returns the hostings of {@code after} whose new hosts must stay {@link
    * Hosting#hasUnconfirmedHosts unconfirmed}, by stream.
+   *
+   * @param similar the regions of any deployment. One with the same edges saves time
    */
-  static Map<Integer, Hosting> findUnconfirmedHostings(Deployment before, Deployment after) {
+  static Map<Integer, Hosting> findUnconfirmedHostings(
+      Deployment before, Deployment after, RegionMap similar) {
     List<DeployedComponent> extended =
         Arrays.stream(IdMap.findChangedIds(before.components(), after.components()))
             .mapToObj(streamId -> before.components().get(streamId))
@@ -35,12 +38,12 @@ final class PipelineJoins {
     if (extended.isEmpty()) {
       return Map.of();
     }
-    Set<Integer> pipelinedAfter = findPipelinedStreamIds(after, extended);
+    Set<Integer> pipelinedAfter = findPipelinedStreamIds(after, extended, similar);
     List<DeployedComponent> unknown =
         extended.stream()
             .filter(old -> !pipelinedAfter.contains(old.streamId()) && !old.trust().wasPipelined())
             .toList();
-    Set<Integer> pipelinedBefore = findPipelinedStreamIds(before, unknown);
+    Set<Integer> pipelinedBefore = findPipelinedStreamIds(before, unknown, similar);
     Map<Integer, Hosting> hostings = new HashMap<>();
     for (DeployedComponent old : extended) {
       if (!pipelinedAfter.contains(old.streamId())
@@ -69,11 +72,11 @@ final class PipelineJoins {
 
   /** Returns the streams of those of {@code components} whose region is pipelined. */
   private static Set<Integer> findPipelinedStreamIds(
-      Deployment deployment, List<DeployedComponent> components) {
+      Deployment deployment, List<DeployedComponent> components, RegionMap similar) {
     if (components.isEmpty()) {
       return Set.of();
     }
-    RegionMap regions = RegionMap.create(deployment);
+    RegionMap regions = similar.updateTo(deployment);
     Map<Integer, Boolean> isPipelinedByRegion = new HashMap<>();
     return components.stream()
         .map(DeployedComponent::streamId)

@@ -116,6 +116,13 @@ public record Transition(
     return scope == null || scope.editedGroupIds().contains(groupId);
   }
 
+  /**
+   * Returns this without what {@link TransitionOrder} restores, so that its size follows its edits.
+   */
+  public Transition withoutUneditedGroups() {
+    return scope == null ? this : rebase(epoch, scope, listEditedGroups(), rehearsedStreamIds);
+  }
+
   /** Returns this under the number {@code newEpoch}. Each of {@code newGroups} has one revision. */
   Transition rebase(
       long newEpoch,

@@ -4,6 +4,7 @@ import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.WorkerAssignment;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -94,8 +95,8 @@ public final class PreparationPlan {
       Collection<WorkerAssignment.ComponentPlan> components,
       Set<Long> pendingEpochs) {
     lastActivationTick = Math.max(lastActivationTick, preparation.lastActivationTick());
-    Set<Integer> producerIds = Set.copyOf(preparation.rehearsedStreamIds());
-    Set<Integer> downstreamIds = Set.copyOf(preparation.downstreamIds());
+    Set<Integer> producerIds = new HashSet<>(preparation.rehearsedStreamIds());
+    Set<Integer> downstreamIds = new HashSet<>(preparation.downstreamIds());
     for (WorkerAssignment.ComponentPlan component : components) {
       int streamId = component.streamId();
       WorkerAssignment.Revision revision = findRevision(component, epoch);
@@ -186,9 +187,11 @@ public final class PreparationPlan {
   /** Returns the revision in force in {@code epoch}, or else the first. */
   private static WorkerAssignment.Revision findRevision(
       WorkerAssignment.ComponentPlan component, long epoch) {
-    return component.revisions().reversed().stream()
-        .filter(revision -> revision.epoch() <= epoch)
-        .findFirst()
-        .orElse(component.revisions().getFirst());
+    List<WorkerAssignment.Revision> revisions = component.revisions();
+    int index = revisions.size() - 1;
+    while (index > 0 && revisions.get(index).epoch() > epoch) {
+      index--;
+    }
+    return revisions.get(index);
   }
 }
