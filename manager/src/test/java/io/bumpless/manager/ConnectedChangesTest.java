@@ -209,22 +209,31 @@ class ConnectedChangesTest {
   }
 
   @Test
-  void theThrottleSpacesConcurrentChanges() {
-    Consumer<TestNetwork> chains = ConnectedChangesTest::addChains;
-    submitEdit("chains", false, chains);
+  void changesAreSpacedUntilACutRetiresTheirEpochs() {
+    submitEdit("chains", false, ConnectedChangesTest::addChains);
     cluster.awaitState("chains", ChangeState.APPLIED);
-    for (int index = 0; index < 1_024; index++) {
+    for (int index = 0; index < 1_023; index++) {
       submitEdit("empty-" + index, false, _ -> {});
-      cluster.awaitState("empty-" + index, ChangeState.APPLIED);
+      assertThat(measureWaitMs("empty-" + index)).isLessThan(1_000);
     }
+
     submitChainEdit("left", false, createUpgrade("left-3"));
     submitChainEdit("right", false, createUpgrade("right-3"));
+    assertThat(measureWaitMs("left")).isBetween(4_500L, 7_000L);
+    assertThat(measureWaitMs("right")).isBetween(4_500L, 7_000L);
 
-    cluster.awaitState("left", ChangeState.APPLIED);
-    long leftUs = cluster.simulation.getUnixUs();
-    cluster.awaitState("right", ChangeState.APPLIED);
+    // The cut needs the restore point of the last swap.
+    cluster.runSeconds(2);
+    cluster.takeCheckpoint();
+    assertThat(cluster.getComponent("left-3").revisions()).hasSize(1);
+    submitChainEdit("after-cut", false, createUpgrade("left-0"));
+    assertThat(measureWaitMs("after-cut")).isLessThan(1_000);
+  }
 
-    assertThat(cluster.simulation.getUnixUs() - leftUs).isBetween(4_000_000L, 6_000_000L);
+  private long measureWaitMs(String id) {
+    long startUs = cluster.simulation.getUnixUs();
+    cluster.awaitState(id, ChangeState.APPLIED);
+    return (cluster.simulation.getUnixUs() - startUs) / 1_000;
   }
 
   private static void pinSteps(TestNetwork network, long... wcetsUs) {

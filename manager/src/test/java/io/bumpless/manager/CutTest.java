@@ -121,28 +121,6 @@ class CutTest {
     assertThat(cluster.getComponent("filter-0").cutTick()).isZero();
   }
 
-  @Test
-  void changesSlowDownUntilACutRetiresTheirEpochs() {
-    for (int index = 0; index < 1_024; index++) {
-      assertThat(measureSwapMs(index)).isLessThan(1_000);
-    }
-    assertThat(measureSwapMs(1_024)).isBetween(5_000L, 7_000L);
-
-    // The cut needs the restore point of the last swap.
-    cluster.runSeconds(2);
-    cluster.takeCheckpoint();
-
-    assertThat(cluster.getComponent("filter-0").revisions()).hasSize(1);
-    assertThat(measureSwapMs(1_025)).isLessThan(1_000);
-  }
-
-  private long measureSwapMs(int index) {
-    long startUs = cluster.simulation.getUnixUs();
-    cluster.network.getComponent("filter-0").version = "version-" + index;
-    cluster.applyChange("swap-" + index);
-    return (cluster.simulation.getUnixUs() - startUs) / 1_000;
-  }
-
   /** Returns the first proposal of a cut. It and all later maintenance are lost. */
   private LogEntry.Maintain interceptCut() {
     List<LogEntry.Maintain> proposals = new ArrayList<>();
