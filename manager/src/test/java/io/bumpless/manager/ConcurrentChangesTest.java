@@ -229,7 +229,8 @@ class ConcurrentChangesTest {
     cluster.log.isLost =
         entry -> {
           if (!(entry instanceof LogEntry.Prepare prepare)
-              || prepare.transition().groups().stream().noneMatch(group -> group.name().equals("group-sub-1-3"))) {
+              || prepare.transition().groups().stream()
+                  .noneMatch(group -> group.name().equals("group-sub-1-3"))) {
             return false;
           }
           String encoded =
