@@ -7,6 +7,7 @@ import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
 import io.bumpless.model.NodeRole;
 import io.bumpless.model.StepRate;
+import io.bumpless.model.SubstationSpec;
 import io.bumpless.protocol.api.Problem;
 import io.bumpless.runtime.simulation.SimulatedNode;
 import io.bumpless.runtime.simulation.Simulation;
@@ -117,6 +118,21 @@ class SlowComponentTest {
       applyNetwork(createSlow("scada", 1, rate, 1_000, 0, 1, 2));
       runForSeconds(6);
     }
+
+    checkNothingIsLate();
+  }
+
+  @Test
+  void switchToFastWaitsUntilTheRunningStepHasEnded() {
+    applyNetwork(createSlow("scada", 1, LONG_RATE, LONG_STEP_US, 0, 1, 2));
+    Network fast = createNetwork(1, createSlow("scada", 1, StepRate.EVERY_TICK, 1_000, 0, 1, 2));
+    List<SubstationSpec> substations =
+        List.of(new SubstationSpec("a", "scada", "a-group"), fast.substations().getLast());
+    // The change is prepared between two steps, and committed just before the next.
+    runUntilRelease(LONG_RATE);
+    testbed.simulation.runFor(Duration.ofMillis(9_850));
+    testbed.operator.applyNetwork(new Network(fast.timing(), substations, fast.components()));
+    runForSeconds(10);
 
     checkNothingIsLate();
   }

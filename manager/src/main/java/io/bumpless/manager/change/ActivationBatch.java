@@ -1,10 +1,12 @@
 package io.bumpless.manager.change;
 
 import io.bumpless.manager.cluster.Observation;
+import io.bumpless.manager.state.Deployment;
 import io.bumpless.manager.state.Transition;
 import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.GatewayAssignment.GroupPlan;
 import io.bumpless.protocol.GatewayCommand;
+import io.bumpless.protocol.GatewayReport;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -12,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /**
  * Committed changes that one attempt may activate at one tick. A change keeps its locks until it is
@@ -49,6 +52,21 @@ record ActivationBatch(List<Transition> transitions) {
 
   GroupPlan getDecidingGroup() {
     return getGroups().getFirst();
+  }
+
+  /** Returns the earliest activation tick. Few batches need {@code observations} for that. */
+  long findMinimumTick(Deployment deployment, Supplier<Observation> observations) {
+    long minimumTick = deployment.getEpoch().activationTick() + 1;
+    SlowStepGaps gaps = new SlowStepGaps(deployment, transitions);
+    if (gaps.isEmpty()) {
+      return minimumTick;
+    }
+    long sealedTick =
+        observations.get().getMembers(getDecidingGroup()).values().stream()
+            .mapToLong(GatewayReport.GroupStatus::sealedTick)
+            .max()
+            .orElse(0);
+    return Math.max(minimumTick, gaps.findGapTick(sealedTick));
   }
 
   GatewayCommand.Activate createRequest(long minimumTick) {

@@ -65,9 +65,10 @@ public final class ChangeScheduler {
   /** Asks for the activation of the committed changes. */
   public void requestActivations() {
     batches = ActivationBatch.createAll(context.getState().getCommittedTransitions());
-    long minimumTick = context.getState().getDesired().deployment().getEpoch().activationTick() + 1;
+    Deployment deployment = context.getState().getDesired().deployment();
     for (ActivationBatch batch : batches) {
-      GatewayCommand.Activate request = batch.createRequest(minimumTick);
+      GatewayCommand.Activate request =
+          batch.createRequest(batch.findMinimumTick(deployment, context.monitor()::observe));
       for (String gateway : batch.getDecidingGroup().gateways()) {
         context.environment().transport().send(gateway, request);
       }
