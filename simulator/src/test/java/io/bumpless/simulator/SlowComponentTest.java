@@ -213,7 +213,9 @@ class SlowComponentTest {
       int periodTicks = 4 * random.nextInt(1, 9);
       StepRate rate =
           new StepRate(
-              periodTicks, random.nextInt(periodTicks), random.nextInt(2, periodTicks + 1));
+              periodTicks,
+              random.nextInt(periodTicks),
+              random.nextBoolean() ? 4 : random.nextInt(2, periodTicks + 1));
       long wcetUs = NetworkGenerator.TIMING.getStartUs(rate.latencyTicks()) * latencyPercent / 100;
       components[index] = createSlow("slow-" + index, 1, rate, wcetUs, 0, 1, 2);
     }

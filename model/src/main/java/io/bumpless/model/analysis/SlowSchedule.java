@@ -22,6 +22,9 @@ final class SlowSchedule {
   /** The iteration gives up once a bound exceeds this many latencies. */
   private static final int MAX_LATENCY_MULTIPLE = 4;
 
+  /** Each pass shortens the time for which earlier jobs can still run. */
+  private static final int PASS_COUNT = 3;
+
   /** The jobs with one rate, which are released together and share a bound. */
   private static final class RateGroup {
     final StepRate rate;
@@ -32,8 +35,12 @@ final class SlowSchedule {
     /** From the start of a release tick until all jobs have their inputs. */
     long releaseUs;
 
-    RateGroup(StepRate rate) {
+    /** From the start of a release tick until all jobs have ended, as the other groups assume. */
+    long endUs;
+
+    RateGroup(StepRate rate, Timing timing) {
       this.rate = rate;
+      endUs = timing.getStartUs(rate.latencyTicks()) + timing.inputWaitUs();
     }
   }
 
@@ -43,11 +50,13 @@ final class SlowSchedule {
   }
 
   private final WorkerSchedule worker;
+  private final Timing timing;
   private final long tickUs;
   private final Map<StepRate, RateGroup> groupsByRate = new LinkedHashMap<>();
 
   private SlowSchedule(WorkerSchedule worker, Timing timing) {
     this.worker = worker;
+    this.timing = timing;
     tickUs = CostModel.getPeriodUs(timing);
   }
 
@@ -67,7 +76,8 @@ final class SlowSchedule {
   private void addJob(Job job) {
     ComponentDefinition definition = job.fragment.steps.getFirst().spec().definition();
     long stepUs = worker.getDurationUs(definition.wcetUs() + CostModel.THREAD_HANDOFF_US);
-    RateGroup group = groupsByRate.computeIfAbsent(definition.rate(), RateGroup::new);
+    RateGroup group =
+        groupsByRate.computeIfAbsent(definition.rate(), rate -> new RateGroup(rate, timing));
     group.jobs.add(job);
     group.costUs += stepUs;
     group.longestStepUs = Math.max(group.longestStepUs, stepUs);
@@ -75,14 +85,19 @@ final class SlowSchedule {
   }
 
   private void boundGroups() {
-    for (RateGroup group : groupsByRate.values()) {
-      long endUs =
-          group.releaseUs
-              + Math.min(
-                  boundResponse(group, this::countAtWorstPhase),
-                  boundResponse(group, this::countAtActualPhases));
-      group.jobs.forEach(job -> job.slowResponseUs = endUs - job.finishUs);
+    for (int pass = 0; pass < PASS_COUNT; pass++) {
+      groupsByRate.values().forEach(this::boundGroup);
     }
+  }
+
+  private void boundGroup(RateGroup group) {
+    long endUs =
+        group.releaseUs
+            + Math.min(
+                boundResponse(group, this::countAtWorstPhase),
+                boundResponse(group, this::countAtActualPhases));
+    group.jobs.forEach(job -> job.slowResponseUs = endUs - job.finishUs);
+    group.endUs = Math.min(group.endUs, endUs);
   }
 
   private long boundResponse(RateGroup group, JobCounter counter) {
@@ -137,12 +152,14 @@ final class SlowSchedule {
         BigInteger.valueOf(group.rate.periodTicks())
             .gcd(BigInteger.valueOf(other.rate.periodTicks()))
             .intValue();
-    long minOffsetTicks = 1L - other.rate.latencyTicks();
+    long minOffsetTicks = Math.floorDiv(group.releaseUs - other.endUs, tickUs) + 1;
     long firstOffsetTicks =
         minOffsetTicks
             + Math.floorMod(
                 other.rate.phaseTicks() - group.rate.phaseTicks() - minOffsetTicks, strideTicks);
-    long spanUs = group.releaseUs + windowUs - firstOffsetTicks * tickUs;
+    // Jobs of one latency run in the order of their arrival.
+    boolean canOvertake = other.rate.latencyTicks() != group.rate.latencyTicks();
+    long spanUs = group.releaseUs + (canOvertake ? windowUs : 0) - firstOffsetTicks * tickUs;
     return Math.max(0, Math.ceilDiv(spanUs, other.rate.periodTicks() * tickUs));
   }
 }

@@ -45,6 +45,16 @@ class SlowScheduleTest {
   }
 
   @Test
+  void stepsThatEndEarlyDoNotCountAgainstTheNextOnes() {
+    ComponentSpec[] estimators =
+        IntStream.range(0, 10)
+            .mapToObj(index -> createSlow("estimator-" + index, 360_000, 100, 10 * index, 60))
+            .toArray(ComponentSpec[]::new);
+
+    assertThat(planNetwork(3, estimators).admission().listRefusals()).isEmpty();
+  }
+
+  @Test
   void placementSpreadsComponentsThatCannotShareAWorker() {
     Placement.Result result = planNetwork(12, createEstimators(0));
 
