@@ -8,6 +8,7 @@ import io.bumpless.model.Network;
 import io.bumpless.model.NodeRole;
 import io.bumpless.model.StepRate;
 import io.bumpless.model.SubstationSpec;
+import io.bumpless.protocol.api.ClusterStatus;
 import io.bumpless.protocol.api.Problem;
 import io.bumpless.runtime.simulation.SimulatedNode;
 import io.bumpless.runtime.simulation.Simulation;
@@ -142,7 +143,16 @@ class SlowComponentTest {
     applyNetwork(createSlow("scada", 1, SCADA_RATE, 1_000_000, 0, 1, 2));
     runForSeconds(5);
     setStepTimeFactor(testbed, 4);
-    runForSeconds(20);
+    int maxUnavailableCount = 0;
+    for (int second = 0; second < 20; second++) {
+      runForSeconds(1);
+      for (ClusterStatus.Region region : testbed.fetchStatus().regions()) {
+        maxUnavailableCount =
+            Math.max(maxUnavailableCount, region.unavailableCount());
+      }
+    }
+
+    assertThat(maxUnavailableCount).isOne();
 
     assertThat(testbed.checkHistory())
         .isNotEmpty()

@@ -7,6 +7,7 @@ import io.bumpless.manager.cluster.Layout;
 import io.bumpless.manager.planning.PlanningService;
 import io.bumpless.manager.state.Change;
 import io.bumpless.manager.state.ClusterState;
+import io.bumpless.manager.state.Deployment;
 import io.bumpless.manager.state.LogEntry;
 import io.bumpless.manager.state.Transition;
 import io.bumpless.protocol.GatewayCommand;

@@ -200,9 +200,10 @@ public final class RecoverySet {
         && fragment.getNextTick() + fragment.getBacklogTicks() > first.getPlan().cutTick();
   }
 
+  /** A copy is no faster than the last one was, or one slow copy would cause the next. */
   private static boolean isCopyFaster(Fragment fragment) {
     long savedUs = fragment.getBacklogTicks() * fragment.getWcetUs() - COPY_LATENCY_US;
-    return savedUs > 0
+    return savedUs > fragment.getReplicas().getFirst().getLoadDurationNs() / 1000
         && fragment.getReplicas().stream()
                     .flatMap(replica -> Stream.ofNullable(replica.getState()))
                     .mapToLong(State::getSizeBytes)

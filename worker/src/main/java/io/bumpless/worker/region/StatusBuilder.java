@@ -1,6 +1,7 @@
 package io.bumpless.worker.region;
 
 import io.bumpless.engine.State;
+import io.bumpless.model.Timing;
 import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.PreparationReport;
 import io.bumpless.protocol.ReplicaHistory;
@@ -14,6 +15,7 @@ import io.bumpless.worker.replica.ReplicaState;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -33,6 +35,7 @@ public final class StatusBuilder {
 
   private final ReplicaServices services;
   private final Long2LongHashMap nextTicksByRegion;
+  private final Map<Integer, List<Replica>> slowReplicasByRegion = new HashMap<>();
   private final IntArrayList laggingStreamIds = new IntArrayList();
   private final IntArrayList statelessStreamIds = new IntArrayList();
   private final IntArrayList divergedStreamIds = new IntArrayList();
@@ -102,6 +105,7 @@ public final class StatusBuilder {
         region.getReplicas().values().forEach(replica -> addReplica(region, replica));
       }
       int regionId = region.getPlan().regionId();
+      addSlowReplicas(regionId);
       regions.add(
           new ReplicaReport.Progress(
               regionId,
@@ -128,14 +132,35 @@ public final class StatusBuilder {
       if (replica.getReplicaState() != ReplicaState.RETIRED) {
         laggingStreamIds.addInt(replica.getStreamId());
       }
-    } else if (replica.getNextTick()
-        < nextTicksByRegion.get(regionId) - replica.countSlackTicks()) {
-      nextTicksByRegion.put(regionId, replica.getNextTick() + replica.countSlackTicks());
+    } else if (replica.countSlackTicks() > 0) {
+      slowReplicasByRegion.computeIfAbsent(regionId, _ -> new ArrayList<>()).add(replica);
+    } else if (replica.getNextTick() < nextTicksByRegion.get(regionId)) {
+      nextTicksByRegion.put(regionId, replica.getNextTick());
     }
     addFaults(replica);
     addLoadFailures(replica);
     addHistory(region, replica);
     addState(replica);
+  }
+
+  /**
+   * A late slow replica is listed as lagging, so that the fast ones still count as current. Without
+   * those, the slow ones stand for the progress of their region.
+   */
+  private void addSlowReplicas(int regionId) {
+    long fastTick = nextTicksByRegion.get(regionId);
+    Timing timing = services.epochs().getTiming();
+    for (Replica replica : slowReplicasByRegion.getOrDefault(regionId, List.of())) {
+      if (replica.getNextTick() == Replica.UNKNOWN_TICK) {
+        continue;
+      }
+      long dueTick = replica.getNextTick() + replica.countSlackTicks();
+      if (fastTick == Long.MAX_VALUE) {
+        nextTicksByRegion.put(regionId, Math.min(dueTick, nextTicksByRegion.get(regionId)));
+      } else if (dueTick + timing.countTicks(timing.deadlineUs()) < fastTick) {
+        laggingStreamIds.addInt(replica.getStreamId());
+      }
+    }
   }
 
   private void addFaults(Replica replica) {

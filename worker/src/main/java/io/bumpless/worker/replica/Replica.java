@@ -51,6 +51,9 @@ public final class Replica {
   /** The tick for whose step the current state was last migrated, or 0. */
   private long migrationTick;
 
+  private long loadStartNs;
+  private long loadDurationNs;
+
   /** Whether peers have failed to supply a state, and the cut's snapshot was missing. */
   private boolean isAwaitingCut;
 
@@ -141,6 +144,7 @@ public final class Replica {
       discardState(ReplicaState.EMPTY);
     }
     setReplicaState(ReplicaState.LOADING);
+    loadStartNs = getMonotonicNs();
     position.setNextTick(tick);
   }
 
@@ -151,6 +155,7 @@ public final class Replica {
   public void installState(State newState) {
     setReplicaState(getNextTick() == UNKNOWN_TICK ? ReplicaState.LIVE : ReplicaState.CATCHING_UP);
     state = newState;
+    loadDurationNs = getMonotonicNs() - loadStartNs;
     migrationTick = 0;
     isAwaitingCut = false;
     revisions.handleNewState();
@@ -302,6 +307,11 @@ public final class Replica {
     return definition == null ? 0 : definition.rate().countSlackTicks();
   }
 
+  /** Returns how long the current state took to load. */
+  public long getLoadDurationNs() {
+    return loadDurationNs;
+  }
+
   public int getStreamId() {
     return plan.streamId();
   }
@@ -371,7 +381,7 @@ public final class Replica {
   }
 
   boolean mayReportProgress() {
-    return isAssigned && plan.halt() == null;
+    return isAssigned && plan.halt() == null && countSlackTicks() == 0;
   }
 
   /** Makes the cursor call {@link #handleTickEnd} after the next tick, if that has any work. */
@@ -408,6 +418,10 @@ public final class Replica {
       current.replaceInstance(services);
       suspicion.recordOutput(getNextTick());
     }
+  }
+
+  private long getMonotonicNs() {
+    return services.environment().clock().getMonotonicNs();
   }
 
   private void addToWatchList() {

@@ -14,7 +14,7 @@ import java.util.List;
 public final class TickCursor {
   private final List<Replica> replicas;
   private final int regionId;
-  private final int slackTicks;
+
   private final BitSet observerSlots = new BitSet();
   private long nextTick;
   private long steppedEndTick;
@@ -26,7 +26,7 @@ public final class TickCursor {
   TickCursor(List<Replica> replicas, int regionId, long nextTick, boolean isLive) {
     this.replicas = replicas;
     this.regionId = regionId;
-    slackTicks = replicas.getFirst().countSlackTicks();
+
     this.nextTick = nextTick;
     this.isLive = isLive;
     for (int slot = 0; slot < replicas.size(); slot++) {
@@ -99,11 +99,6 @@ public final class TickCursor {
 
   long getNextTick() {
     return nextTick;
-  }
-
-  /** Returns the tick at which a fast fragment that is as punctual would be. */
-  long getReportedTick() {
-    return nextTick + slackTicks;
   }
 
   /** Returns the tick after the last one that was stepped with this cursor, or 0. */

@@ -48,8 +48,8 @@ public final class WatchList {
     Long2LongHashMap nextTicks = new Long2LongHashMap(Long.MAX_VALUE);
     for (TickCursor cursor : cursors) {
       if (cursor.isReportingProgress()
-          && cursor.getReportedTick() < nextTicks.get(cursor.getRegionId())) {
-        nextTicks.put(cursor.getRegionId(), cursor.getReportedTick());
+          && cursor.getNextTick() < nextTicks.get(cursor.getRegionId())) {
+        nextTicks.put(cursor.getRegionId(), cursor.getNextTick());
       }
     }
     return nextTicks;

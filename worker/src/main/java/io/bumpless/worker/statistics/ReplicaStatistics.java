@@ -78,7 +78,7 @@ public final class ReplicaStatistics {
       switchInstance(instance, revisionEpoch);
     }
     times.addStep(timesSlot, durationNs);
-    if (durationNs > wcetNs + OVERRUN_TOLERANCE_NS) {
+    if (durationNs > getMaxDurationNs()) {
       recordOverrun(tick, durationNs, cpuNs);
     } else if (overrunScore > 0 && --overrunScore == 0 && isOverrunning) {
       endOverrun();
@@ -103,7 +103,7 @@ public final class ReplicaStatistics {
   long getMaxRoutineDurationNs(Instance next) {
     return next != instance || overrunScore > 0 || totalFailureStartNs != Long.MAX_VALUE
         ? -1
-        : wcetNs + OVERRUN_TOLERANCE_NS;
+        : getMaxDurationNs();
   }
 
   /** Keeps the step times in {@code slot} of {@code target} from now on. */
@@ -166,6 +166,11 @@ public final class ReplicaStatistics {
             metrics);
     times.clearSlot(timesSlot);
     return sample;
+  }
+
+  /** Each preemption leaves a slow step with cold caches. */
+  private long getMaxDurationNs() {
+    return wcetNs + OVERRUN_TOLERANCE_NS + (longPeriodNs == 0 ? 0 : wcetNs / 10);
   }
 
   /** A new revision does not inherit the problems of the one that it replaces. */
