@@ -53,7 +53,8 @@ public final class HeldInputs {
     }
     for (int position = 0; position < inputIndexes.length; position++) {
       Value input = inputs[inputIndexes[position]];
-      if (input.kind() == ValueKind.PRESENT) {
+      // Only a corrupt frame is shorter. Its replica must be outvoted, and not stop its worker.
+      if (input.kind() == ValueKind.PRESENT && input.length() >= HeldValue.HEADER_BYTES) {
         cachedValues[position] = chooseNewer(cachedValues[position], HeldValue.decode(input), tick);
         isModified = true;
       }

@@ -109,6 +109,17 @@ class HeldValuesTest {
   }
 
   @Test
+  void truncatedSealedValueIsNotStored() {
+    Value truncated = new Value();
+    truncated.wrap(ValueKind.PRESENT, new byte[3], 0, 3);
+    try (State state = createState(TestComponents.load(SINK))) {
+      new HeldInputs(SINK, Set.of("slow")).updateInputs(state, 1, new Value[] {new Value(), truncated});
+
+      assertThat(state.getHeldValues()).isEmpty();
+    }
+  }
+
+  @Test
   void stepReadsTheAgeOfEachKindOfInput() {
     List<Long> ages = new ArrayList<>();
     ComponentType type =

@@ -12,9 +12,11 @@ import java.nio.ByteBuffer;
 @SuppressWarnings("ArrayRecordComponent") // Copying a payload of 1 MiB would delay a cycle.
 public record HeldValue(long originTick, byte[] payload) {
 
-  /** Returns what gateways seal for a held value: the big-endian tick, then the payload. */
+  public static final int HEADER_BYTES = Long.BYTES;
+
+/** Returns what gateways seal for a held value: the big-endian tick, then the payload. */
   public static byte[] encode(long originTick, Value value) {
-    return ByteBuffer.allocate(Long.BYTES + value.length())
+    return ByteBuffer.allocate(HEADER_BYTES + value.length())
         .putLong(originTick)
         .put(value.array(), value.offset(), value.length())
         .array();
