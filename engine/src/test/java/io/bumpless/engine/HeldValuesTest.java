@@ -113,7 +113,8 @@ class HeldValuesTest {
     Value truncated = new Value();
     truncated.wrap(ValueKind.PRESENT, new byte[3], 0, 3);
     try (State state = createState(TestComponents.load(SINK))) {
-      new HeldInputs(SINK, Set.of("slow")).updateInputs(state, 1, new Value[] {new Value(), truncated});
+      new HeldInputs(SINK, Set.of("slow"))
+          .updateInputs(state, 1, new Value[] {new Value(), truncated});
 
       assertThat(state.getHeldValues()).isEmpty();
     }

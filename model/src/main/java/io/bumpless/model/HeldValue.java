@@ -14,7 +14,7 @@ public record HeldValue(long originTick, byte[] payload) {
 
   public static final int HEADER_BYTES = Long.BYTES;
 
-/** Returns what gateways seal for a held value: the big-endian tick, then the payload. */
+  /** Returns what gateways seal for a held value: the big-endian tick, then the payload. */
   public static byte[] encode(long originTick, Value value) {
     return ByteBuffer.allocate(HEADER_BYTES + value.length())
         .putLong(originTick)

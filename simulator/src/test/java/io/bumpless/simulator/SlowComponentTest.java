@@ -147,8 +147,7 @@ class SlowComponentTest {
     for (int second = 0; second < 20; second++) {
       runForSeconds(1);
       for (ClusterStatus.Region region : testbed.fetchStatus().regions()) {
-        maxUnavailableCount =
-            Math.max(maxUnavailableCount, region.unavailableCount());
+        maxUnavailableCount = Math.max(maxUnavailableCount, region.unavailableCount());
       }
     }
 

@@ -8,6 +8,7 @@ import io.bumpless.client.operator.OperatorClient;
 import io.bumpless.client.substation.HistoryClient;
 import io.bumpless.engine.ComponentException;
 import io.bumpless.engine.loader.CodeRefusedException;
+import io.bumpless.model.HeldValue;
 import io.bumpless.protocol.SubstationReply;
 import io.bumpless.protocol.api.ApiException;
 import io.bumpless.protocol.api.ChangeStatus;
@@ -118,6 +119,7 @@ public final class ExplainCommand extends OperatorCommand {
       output.printProgress("warning: the input payloads are unavailable: " + e.getMessage());
     }
     Map<String, ComponentOutput> outputs = Map.of();
+    Map<String, Map<String, HeldValue>> heldValues = Map.of();
     if (recorded != null && !skipsOutputs) {
       try (Replay replay =
           new Replay(
@@ -129,6 +131,7 @@ public final class ExplainCommand extends OperatorCommand {
         outputs =
             replay.computeOutputs(
                 substation, recomputesOutputs == null ? MAX_DEFAULT_RECOMPUTATION : null);
+        heldValues = replay.collectHeldValues();
       } catch (IOException
           | UncheckedIOException
           | ApiException
@@ -138,6 +141,6 @@ public final class ExplainCommand extends OperatorCommand {
         output.printProgress("warning: the components' outputs are not shown: " + e.getMessage());
       }
     }
-    return UpstreamExplanation.describeUpstream(upstream, recorded, outputs);
+    return UpstreamExplanation.describeUpstream(upstream, recorded, outputs, heldValues);
   }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.bumpless.cli.CommandException;
 import io.bumpless.cli.ExitCode;
 import io.bumpless.model.ComponentSpec;
+import io.bumpless.model.HeldValue;
 import io.bumpless.model.Network;
 import io.bumpless.model.SubstationSpec;
 import io.bumpless.model.Value;
@@ -97,6 +98,18 @@ final class Replay implements AutoCloseable {
       }
     }
     return outputs;
+  }
+
+  /** Returns what each component held in the tick of {@link #computeOutputs}, by input name. */
+  Map<String, Map<String, HeldValue>> collectHeldValues() {
+    Map<String, Map<String, HeldValue>> valuesByConsumer = new HashMap<>();
+    for (RegionReplay region : regions) {
+      for (NetworkHistory.ComponentVersion version : region.getRunningVersions().components()) {
+        String name = version.definition().name();
+        valuesByConsumer.put(name, region.getInterpreter().getState(name).getHeldValues());
+      }
+    }
+    return valuesByConsumer;
   }
 
   /** Compares the cycles of {@code substations}, and runs only what they depend on. */

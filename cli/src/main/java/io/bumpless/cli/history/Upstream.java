@@ -24,7 +24,8 @@ import java.util.TreeSet;
 record Upstream(
     List<ComponentVersion> components,
     SortedSet<String> substations,
-    List<NetworkHistory.GroupVersion> groups) {
+    List<NetworkHistory.GroupVersion> groups,
+    Set<String> heldNames) {
 
   /** Returns nothing if {@code history} does not have the substation at that tick. */
   static Optional<Upstream> findUpstream(NetworkHistory history, String substation, long tick) {
@@ -44,7 +45,8 @@ record Upstream(
     region
         .components()
         .forEach(version -> versionsByName.put(version.definition().name(), version));
-    Upstream upstream = new Upstream(new ArrayList<>(), new TreeSet<>(), region.groups());
+    Upstream upstream =
+        new Upstream(new ArrayList<>(), new TreeSet<>(), region.groups(), region.findHeldNames());
     Set<String> visited = new HashSet<>(List.of(commandFrom));
     Queue<String> queue = new ArrayDeque<>(visited);
     for (String name = queue.poll(); name != null; name = queue.poll()) {

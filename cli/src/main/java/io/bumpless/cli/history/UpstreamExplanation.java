@@ -2,6 +2,7 @@ package io.bumpless.cli.history;
 
 import io.bumpless.cli.Text;
 import io.bumpless.model.ComponentDefinition;
+import io.bumpless.model.HeldValue;
 import io.bumpless.protocol.api.NetworkHistory;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -29,15 +30,38 @@ record UpstreamExplanation(List<Component> components, List<Input> inputs) {
       @Nullable ComponentOutput output) {}
 
   /**
-   * A substation's input, or a component's output of the previous tick.
+   * A substation's input, a component's output of the previous tick, or a held value.
    *
    * @param delayedConsumer null unless this is a delayed input
-   * @param payloadHex null if the input was absent
+   * @param payloadHex null if the input was absent, or is unknown
+   * @param originTick null unless this is a held value
+   * @param isUnknown true for a held value whose consumer was not recomputed
    */
-  record Input(String source, @Nullable String delayedConsumer, @Nullable String payloadHex) {}
+  record Input(
+      String source,
+      @Nullable String delayedConsumer,
+      @Nullable String payloadHex,
+      @Nullable Long originTick,
+      boolean isUnknown) {
+
+    Input(String source, @Nullable String delayedConsumer, @Nullable String payloadHex) {
+      this(source, delayedConsumer, payloadHex, null, false);
+    }
+
+    String formatPayload() {
+      if (payloadHex == null) {
+        return isUnknown ? "held; --outputs shows it" : "absent";
+      }
+      return Text.abbreviateHex(payloadHex)
+          + (originTick == null ? "" : " (held from tick " + originTick + ")");
+    }
+  }
 
   static UpstreamExplanation describeUpstream(
-      Upstream upstream, @Nullable RecordedTick recorded, Map<String, ComponentOutput> outputs) {
+      Upstream upstream,
+      @Nullable RecordedTick recorded,
+      Map<String, ComponentOutput> outputs,
+      Map<String, Map<String, HeldValue>> heldValuesByConsumer) {
     return new UpstreamExplanation(
         upstream.components().stream()
             .map(
@@ -48,7 +72,7 @@ record UpstreamExplanation(List<Component> components, List<Input> inputs) {
                         version.firstTick(),
                         outputs.get(version.definition().name())))
             .toList(),
-        recorded == null ? List.of() : describeInputs(upstream, recorded));
+        recorded == null ? List.of() : describeInputs(upstream, recorded, heldValuesByConsumer));
   }
 
   String formatText() {
@@ -78,14 +102,17 @@ record UpstreamExplanation(List<Component> components, List<Input> inputs) {
           List.of(
               input.source()
                   + (input.delayedConsumer() == null ? "" : " -> " + input.delayedConsumer()),
-              input.payloadHex() == null ? "absent" : Text.abbreviateHex(input.payloadHex())));
+              input.formatPayload()));
     }
     return Text.formatTable(componentRows)
         + (outputRows.size() == 1 ? "" : "\n" + Text.formatTable(outputRows))
         + (inputs.isEmpty() ? "" : "\n" + Text.formatTable(inputRows));
   }
 
-  private static List<Input> describeInputs(Upstream upstream, RecordedTick recorded) {
+  private static List<Input> describeInputs(
+      Upstream upstream,
+      RecordedTick recorded,
+      Map<String, Map<String, HeldValue>> heldValuesByConsumer) {
     List<Input> inputs = new ArrayList<>();
     upstream
         .substations()
@@ -94,15 +121,25 @@ record UpstreamExplanation(List<Component> components, List<Input> inputs) {
       String consumer = version.definition().name();
       for (String producer : version.definition().delayedInputs()) {
         inputs.add(
-            new Input(
-                producer,
-                consumer,
-                recorded.isLinkAbsent(producer, consumer)
-                    ? null
-                    : formatHex(recorded.delayedInputs().get(producer))));
+            upstream.heldNames().contains(producer)
+                ? describeHeldInput(producer, consumer, heldValuesByConsumer.get(consumer))
+                : new Input(
+                    producer,
+                    consumer,
+                    recorded.isLinkAbsent(producer, consumer)
+                        ? null
+                        : formatHex(recorded.delayedInputs().get(producer))));
       }
     }
     return inputs;
+  }
+
+  private static Input describeHeldInput(
+      String producer, String consumer, @Nullable Map<String, HeldValue> heldValues) {
+    HeldValue held = heldValues == null ? null : heldValues.get(producer);
+    return held == null
+        ? new Input(producer, consumer, null, null, heldValues == null)
+        : new Input(producer, consumer, formatHex(held.payload()), held.originTick(), false);
   }
 
   private static @Nullable String formatHex(byte @Nullable [] payload) {
