@@ -30,7 +30,15 @@ all protection would have waited for the latest estimator of its group. As a sen
 | The leader's clock is wrong | It takes the median of the gateways' clocks, carried forward on its monotonic clock |
 | A model sends ten values a second | The audit record drops from the signal with the most records, so a reset's record stays |
 
-A new consumer does not get the last value. Offering it again would be harmless for a set-point, but a latched breaker that is newly wired to an old reset would have to tell it from a new one, and "exactly once" would need an exception.
+The simulator found one more case, in seed 47 of its first 120: a group missed its tick, a change then removed its consumer, and the retry's "nobody reads it" counted as success. After a miss, it now counts as one.
+
+## New consumers
+
+At first a consumer got only the values that were sent after it was added. Then a renamed scheme would run on its default limit while `signal list` showed the dispatcher's. So the managers keep each signal's current value, and
+seal it again with its first origin tick after a change that adds a reader. A consumer replaces a held value only by one that is not older, so the others see no difference, not even in the age.
+It is a requirement in the log ("some applied value must be sealed from tick T on") instead of a single action, so it survives missed ticks and changes of leader. Events are exempt: an old reset must not release a latch that is newly wired to it.
+
+The value cannot be in the activation tick itself, because the managers learn that tick only about two ticks ahead.
 
 ## `reset_count`
 

@@ -100,7 +100,7 @@ public final class Leader {
   }
 
   void finishTurn() {
-    signals.proposeAnswers();
+    signals.finishTurn();
     if (!isAdvanceRequested || isAdvancePaused) {
       return;
     }

@@ -151,15 +151,18 @@ public final class Manager implements Role, ReplicatedLog.StateMachine {
   public void applyEntry(long index, byte[] entry) {
     LogEntry decoded = LogMigration.applyEntry(state, index, entry);
     boolean isSignal =
-        decoded instanceof LogEntry.SendSignal || decoded instanceof LogEntry.SettleSignals;
+        decoded instanceof LogEntry.SendSignal
+            || decoded instanceof LogEntry.RefreshSignal
+            || decoded instanceof LogEntry.SettleSignals;
     LOGGER
         .atLevel(isSignal || decoded instanceof LogEntry.Maintain ? Level.DEBUG : Level.INFO)
         .log("Log entry {}: {}", index, decoded.getClass().getSimpleName());
     watchers.checkAll(decoded);
-    if (leader != null && isSignal) {
-      leader.getSignals().sendNewOffers();
-    } else if (leader != null) {
-      leader.requestAdvance();
+    if (leader != null) {
+      leader.getSignals().handleAppliedEntry(decoded);
+      if (!isSignal) {
+        leader.requestAdvance();
+      }
     }
   }
 

@@ -102,6 +102,7 @@ final class HistoryChecker {
     }
     SignalHistory signals = new SignalHistory(sentValues, activations);
     signals.checkDeliveries();
+    signals.checkFinalValues();
     long minGapTick = findFirstDefectTick(activations);
     Deque<Activation> remaining = new ArrayDeque<>(activations);
     List<SubstationSpec> substations = List.of();

@@ -2,6 +2,7 @@ package io.bumpless.simulator;
 
 import static java.util.Objects.requireNonNull;
 
+import io.bumpless.manager.state.LogEntry;
 import io.bumpless.model.HeldValue;
 import io.bumpless.model.SignalSpec;
 import io.bumpless.model.Value;
@@ -66,6 +67,54 @@ final class SignalHistory {
     return status != null && !reachesConsumer(status, consumer, tick);
   }
 
+  /**
+   * Checks that each consumer of the last network has got the value of a signal since it began to
+   * read it, if all consumers of its time got that value.
+   */
+  void checkFinalValues() {
+    Map<String, SignalStatus> newestBySignal = new HashMap<>();
+    statuses.stream()
+        .filter(status -> !status.ticksByGroup().isEmpty() && !isRefresh(status))
+        .forEach(status -> newestBySignal.put(status.submission().signal(), status));
+    for (SignalStatus newest : newestBySignal.values()) {
+      String signal = newest.submission().signal();
+      boolean isRetained =
+          newest.state() == SignalStatus.State.APPLIED
+              && graphsByTick.tailMap(newest.originTick()).values().stream()
+                  .allMatch(graph -> graph.isSignal(signal));
+      for (String consumer : listConsumers(newest, Long.MAX_VALUE)) {
+        if (isRetained && !holdsValue(consumer, newest)) {
+          throw new AssertionError("P4: " + consumer + " lacks the current value " + newest);
+        }
+      }
+    }
+  }
+
+  private boolean holdsValue(String consumer, SignalStatus value) {
+    long firstTick = 0;
+    for (long tick : graphsByTick.descendingKeySet()) {
+      if (!listConsumers(value, tick).contains(consumer)) {
+        break;
+      }
+      firstTick = tick;
+    }
+    for (SignalStatus status : statuses) {
+      for (long tick : status.ticksByGroup().values()) {
+        if (status.submission().signal().equals(value.submission().signal())
+            && status.originTick() == value.originTick()
+            && tick >= firstTick
+            && reachesConsumer(status, consumer, tick)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private static boolean isRefresh(SignalStatus status) {
+    return status.submission().user().equals(LogEntry.Origin.MANAGER);
+  }
+
   /** Checks that no consumer gets a value twice, and that all get an applied one. */
   void checkDeliveries() {
     for (SignalStatus status : statuses) {
@@ -79,7 +128,9 @@ final class SignalHistory {
         }
       }
       if (status.state() == SignalStatus.State.APPLIED) {
-        Set<String> expected = new HashSet<>(listConsumers(status, status.originTick()));
+        Set<String> expected =
+            new HashSet<>(
+                listConsumers(status, isRefresh(status) ? ticks.getFirst() : status.originTick()));
         expected.retainAll(listConsumers(status, ticks.getLast()));
         if (!reached.containsAll(expected)) {
           throw new AssertionError("P4: only " + reached + " get an applied value: " + status);

@@ -9,6 +9,7 @@ import io.bumpless.protocol.SubstationReply.AbsentLink;
 import io.bumpless.protocol.api.ChangeStatus;
 import io.bumpless.protocol.api.ClusterStatus;
 import io.bumpless.protocol.api.OperatorService;
+import io.bumpless.protocol.api.SignalStatus;
 import io.bumpless.runtime.simulation.Simulation;
 import io.bumpless.sdk.simulation.InjectedNoise;
 import java.time.Duration;
@@ -130,12 +131,31 @@ final class Testbed {
    */
   List<AbsentLink> checkHistory(HistoryChecker.TickCheck... tickChecks) {
     HistoryChecker checker = new HistoryChecker(feed);
-    checker.expectSignals(dispatcher.drainValues());
+    checker.expectSignals(drainSignals());
     Stream.of(tickChecks).forEach(checker::addCheck);
     checker.checkHistory(operator.getActivations());
     log.addToCounter("slow output due", checker.getSlowLinkCount());
     log.addToCounter("slow output late", checker.getLateSlowLinks().size());
     return checker.getLateSlowLinks();
+  }
+
+  /** Waits for the outcome of each value, also of those that the managers repeat by themselves. */
+  List<SignalStatus> drainSignals() {
+    List<SignalStatus> answers = dispatcher.drainValues();
+    if (answers.isEmpty()) {
+      return answers;
+    }
+    Supplier<List<SignalStatus>> audit =
+        () -> callLeader(service -> service.getSignalService().listSentValues(null));
+    waitUntil(
+        () ->
+            audit.get().stream().noneMatch(status -> status.state() == SignalStatus.State.PENDING),
+        () -> "a signal stays pending");
+    List<SignalStatus> statuses = audit.get();
+    if (!statuses.containsAll(answers)) {
+      throw new AssertionError("P4: the audit record lacks an answered signal: " + answers);
+    }
+    return statuses;
   }
 
   /** Checks that {@code isCovered} accepts some cycles, and that none of them was missed. */

@@ -95,6 +95,22 @@ class SignalTest {
   }
 
   @Test
+  void aNewConsumerGetsTheCurrentValueRightAfterItsActivation() {
+    SignalStatus sent = sendValue(MAX_LATENCY);
+    fixture.applyNetwork(createNetwork(2, "a", "b"));
+    fixture.applyNetwork(createNetwork(2, "a", "b", "c"));
+    checkHistory();
+
+    long activationTick = fixture.activations.getLast().status().activationTick();
+    List<SignalStatus> statuses = testbed.drainSignals();
+    assertThat(statuses)
+        .extracting(SignalStatus::originTick)
+        .containsExactly(sent.originTick(), sent.originTick());
+    assertThat(statuses.getLast().ticksByGroup().get("c-group"))
+        .isBetween(activationTick, activationTick + 2);
+  }
+
+  @Test
   void appliesOnceWheneverThePowerFails() {
     for (int delayMs = 0; delayMs < 100; delayMs += 9) {
       testbed.dispatcher.sendValue(SIGNAL);
@@ -199,7 +215,8 @@ class SignalTest {
 
   private void checkHistory() {
     HistoryChecker checker = new HistoryChecker(testbed.feed);
-    checker.expectSignals(testbed.dispatcher.drainValues());
+    fixture.runSeconds(1);
+    checker.expectSignals(testbed.drainSignals());
     fixture.runSeconds(1);
     checker.checkHistory(fixture.activations);
   }

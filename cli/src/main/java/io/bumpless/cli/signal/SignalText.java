@@ -54,7 +54,7 @@ final class SignalText {
       rows.add(
           List.of(
               Text.formatTime(submission.unixUs()),
-              submission.user(),
+              submission.user().isEmpty() ? "the managers" : submission.user(),
               submission.signal(),
               formatValue(status),
               describeOutcome(status),

@@ -3,6 +3,7 @@ package io.bumpless.cli.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.bumpless.manager.signal.SignalLog;
 import io.bumpless.manager.state.AuditRecord;
 import io.bumpless.manager.state.Change;
 import io.bumpless.manager.state.LogEntry;
@@ -93,7 +94,7 @@ class BackupManifestTest {
             directory.computeStatesCrc32c(),
             List.of(),
             VersionedCodec.AUDIT_RECORD.encode(
-                new AuditRecord(List.of(change), List.of(loss), List.of())),
+                new AuditRecord(List.of(change), List.of(loss), SignalLog.Snapshot.EMPTY)),
             null));
     return directory.verifyFiles();
   }

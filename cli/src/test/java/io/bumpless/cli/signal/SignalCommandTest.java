@@ -130,6 +130,8 @@ class SignalCommandTest {
     cluster = new InProcessCluster(directory.resolve("restored"), SIZE);
     cluster.runCommand("restore", backup).assertExitCode(0);
     assertThat(cluster.runCommand("signal", "list").stdout()).containsPattern("to 60 +55 ");
+    InProcessCluster.waitUntil(
+        () -> cluster.runCommand("signal", "history").stdout().contains("for new consumers"));
   }
 
   private void applyNetwork(String text) throws IOException {

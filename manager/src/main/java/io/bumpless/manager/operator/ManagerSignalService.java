@@ -155,7 +155,10 @@ final class ManagerSignalService implements SignalService {
   private static @Nullable SignalStatus findLastApplied(LeaderContext context, String signal) {
     return getAudit(context)
         .streamNewest(signal)
-        .filter(status -> !status.ticksByGroup().isEmpty())
+        .filter(
+            status ->
+                !status.ticksByGroup().isEmpty()
+                    && !status.submission().user().equals(LogEntry.Origin.MANAGER))
         .findFirst()
         .orElse(null);
   }

@@ -7,12 +7,14 @@ import io.bumpless.model.Topology;
 import io.bumpless.protocol.GatewayAssignment;
 import io.bumpless.protocol.GatewayCommand;
 import io.bumpless.protocol.SignalOffer;
+import io.bumpless.protocol.api.SignalRequest;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 
 /** Sends the logged offers of signals to the gateways, and logs their answers. */
 public final class SignalDriver {
@@ -24,12 +26,17 @@ public final class SignalDriver {
 
   private static final int MAX_LEAD_DOUBLINGS = 4;
 
+  /** Leaves room for dispatchers' values while a large change has many signals refreshed. */
+  private static final int MAX_PENDING_COUNT_FOR_REFRESH = 128;
+
   private final LeaderContext context;
   private final GatewayTime gatewayTime;
   private final long leadUs;
   private final Set<SignalOffer> sentOffers = new HashSet<>();
   private final Set<SignalOffer> answeredOffers = new HashSet<>();
+  private final Set<String> refreshedSignals = new HashSet<>();
   private final List<LogEntry.SignalAnswer> unproposedAnswers = new ArrayList<>();
+  private boolean isRefreshDue;
 
   public SignalDriver(LeaderContext context) {
     this.context = context;
@@ -58,11 +65,36 @@ public final class SignalDriver {
     }
   }
 
-  /** Proposes the answers of this turn as one entry. */
-  public void proposeAnswers() {
+  public void handleAppliedEntry(LogEntry entry) {
+    isRefreshDue |= entry instanceof LogEntry.Apply;
+    sendNewOffers();
+  }
+
+  /** Proposes the answers of this turn as one entry, and the refreshes that a change needs. */
+  public void finishTurn() {
+    if (isRefreshDue) {
+      proposeRefreshes();
+    }
     if (!unproposedAnswers.isEmpty()) {
       context.propose(new LogEntry.SettleSignals(List.copyOf(unproposedAnswers)));
       unproposedAnswers.clear();
+    }
+  }
+
+  private void proposeRefreshes() {
+    isRefreshDue = false;
+    SignalLog log = context.getState().getSignals();
+    long timeoutUs = TimeUnit.MILLISECONDS.toMicros(SignalRequest.DEFAULT_TIMEOUT_MS);
+    long timeoutTicks = context.getState().getDesired().getTiming().getTickAt(timeoutUs);
+    long unixUs = context.environment().clock().getUnixUs();
+    List<String> signals =
+        log.streamSignalsToRefresh()
+            .limit(Math.max(0, MAX_PENDING_COUNT_FOR_REFRESH - log.getPendingValues().size()))
+            .toList();
+    for (String signal : signals) {
+      if (refreshedSignals.add(signal)) {
+        context.propose(new LogEntry.RefreshSignal(signal, chooseTick(), timeoutTicks, unixUs));
+      }
     }
   }
 
@@ -70,10 +102,12 @@ public final class SignalDriver {
   public void repeatOffers() {
     sentOffers.clear();
     answeredOffers.clear();
+    refreshedSignals.clear();
+    proposeRefreshes();
     sendNewOffers();
   }
 
-  public void sendNewOffers() {
+  private void sendNewOffers() {
     for (PendingValue value : context.getState().getSignals().getPendingValues()) {
       Map<String, List<SignalOffer>> offersByGateway = new TreeMap<>();
       for (PendingValue.Attempt attempt : value.attempts()) {

@@ -1,7 +1,12 @@
 package io.bumpless.manager.signal;
 
+import static java.util.Objects.requireNonNull;
+
+import io.bumpless.manager.state.Deployment;
 import io.bumpless.manager.state.DesiredState;
 import io.bumpless.manager.state.LogEntry;
+import io.bumpless.manager.state.Transition;
+import io.bumpless.model.plan.NetworkDiff;
 import io.bumpless.protocol.SignalOffer;
 import io.bumpless.protocol.api.SignalStatus;
 import java.util.Collection;
@@ -24,21 +29,40 @@ public final class SignalLog {
   static final int MAX_ATTEMPTS_PER_STREAM = 32;
 
   /** The whole state, immutable. {@code statuses} has the pending values too. */
-  public record Snapshot(List<SignalStatus> statuses, List<PendingValue> pendingValues) {
-    public static final Snapshot EMPTY = new Snapshot(List.of(), List.of());
+  public record Snapshot(
+      List<SignalStatus> statuses,
+      List<PendingValue> pendingValues,
+      List<CurrentValues.Entry> currentValues,
+      Map<String, Long> requiredTicksBySignal) {
+    public static final Snapshot EMPTY = new Snapshot(List.of(), List.of(), List.of(), Map.of());
+
+    /** Returns the part that another cluster can take over. */
+    public Snapshot withoutPendingValues() {
+      return new Snapshot(
+          statuses.stream().filter(status -> status.state() != SignalStatus.State.PENDING).toList(),
+          List.of(),
+          currentValues,
+          Map.of());
+    }
   }
 
   private final Map<String, PendingValue> pendingById = new LinkedHashMap<>();
   private final Map<SignalOffer, String> idsByOffer = new HashMap<>();
-  private SignalAudit audit;
+  private final SignalAudit audit;
+  private final CurrentValues current;
 
   public SignalLog(Snapshot snapshot) {
     audit = new SignalAudit(snapshot.statuses());
+    current = new CurrentValues(snapshot.currentValues(), snapshot.requiredTicksBySignal());
     snapshot.pendingValues().forEach(this::putValue);
   }
 
   public Snapshot createSnapshot() {
-    return new Snapshot(audit.listStatuses(), List.copyOf(pendingById.values()));
+    return new Snapshot(
+        audit.listStatuses(),
+        List.copyOf(pendingById.values()),
+        current.listEntries(),
+        new TreeMap<>(current.getRequiredTicks()));
   }
 
   public SignalAudit getAudit() {
@@ -74,21 +98,79 @@ public final class SignalLog {
                                 && cut.groupIds().contains(offer.groupId())));
   }
 
-  /** Takes the records of a backup, in a cluster that has none. */
-  public void restoreStatuses(List<SignalStatus> statuses) {
-    audit = new SignalAudit(statuses);
+  /** Returns the signals whose current value is to be sealed again, for new consumers. */
+  Stream<String> streamSignalsToRefresh() {
+    return current.getRequiredTicks().keySet().stream().filter(this::needsRefresh);
+  }
+
+  /** Call it with the deployment that ran before {@code transition}. */
+  public void addActivation(
+      Transition transition, Deployment running, NetworkDiff diff, long tick) {
+    current.applyEdits(diff.signals());
+    CurrentValues.streamNewInputs(transition, running)
+        .filter(name -> current.findEntry(name) != null || hasPendingValue(name))
+        .forEach(signal -> current.getRequiredTicks().merge(signal, tick, Math::max));
   }
 
   public void addValue(LogEntry.SendSignal entry, DesiredState desired) {
     SignalStatus.Submission submission = entry.submission();
-    if (audit.findStatus(submission.id()) != null) {
+    if (audit.findStatus(submission.id()) == null) {
+      long tick = Math.max(entry.tick(), findFreeTick(submission.signal()));
+      offerValue(
+          new LogEntry.SendSignal(submission, entry.payload(), tick, entry.timeoutTicks()),
+          tick,
+          desired);
+    }
+  }
+
+  /** Offers the current value again, with its first origin tick, so that it replaces no other. */
+  public void refreshValue(long index, LogEntry.RefreshSignal entry, DesiredState desired) {
+    String signal = entry.signal();
+    if (!needsRefresh(signal)) {
       return;
     }
-    long tick = Math.max(entry.tick(), findFreeTick(submission.signal()));
+    CurrentValues.Entry value = requireNonNull(current.findEntry(signal));
+    SignalStatus.Submission first = value.submission();
+    var submission =
+        new SignalStatus.Submission(
+            "refresh-" + entry.unixUs() + "-" + index,
+            signal,
+            first.value(),
+            first.valueSha256(),
+            LogEntry.Origin.MANAGER,
+            "repeats " + first.id() + " for new consumers",
+            entry.unixUs());
+    long requiredTick = requireNonNull(current.getRequiredTicks().get(signal));
+    long tick = Math.max(Math.max(entry.tick(), requiredTick), findFreeTick(signal));
+    if (SignalRoute.findRoutes(desired, signal, tick).isEmpty()) {
+      current.getRequiredTicks().remove(signal);
+    } else {
+      offerValue(
+          new LogEntry.SendSignal(
+              submission, requireNonNull(value.payload()), tick, entry.timeoutTicks()),
+          value.originTick(),
+          desired);
+    }
+  }
+
+  /** A pending value goes first, because it may replace the current one. */
+  private boolean needsRefresh(String signal) {
+    return current.getRequiredTicks().containsKey(signal)
+        && current.findEntry(signal) != null
+        && !hasPendingValue(signal);
+  }
+
+  private boolean hasPendingValue(String signal) {
+    return streamOffers(signal).findAny().isPresent();
+  }
+
+  private void offerValue(LogEntry.SendSignal entry, long originTick, DesiredState desired) {
+    SignalStatus.Submission submission = entry.submission();
+    long tick = entry.tick();
     List<SignalRoute> routes = SignalRoute.findRoutes(desired, submission.signal(), tick);
     Map<Integer, PendingValue.Attempt> attemptsByStream = new LinkedHashMap<>();
     for (SignalRoute route : routes) {
-      var offer = new SignalOffer(route.groupId(), route.streamId(), tick, tick);
+      var offer = new SignalOffer(route.groupId(), route.streamId(), tick, originTick);
       attemptsByStream.putIfAbsent(
           route.streamId(), new PendingValue.Attempt(offer, route.groupName(), 0));
     }
@@ -96,7 +178,7 @@ public final class SignalLog {
         routes.isEmpty() ? SignalStatus.State.NOT_APPLIED : SignalStatus.State.PENDING;
     PendingValue value =
         new PendingValue(
-            new SignalStatus(submission, state, tick, new TreeMap<>(), List.of()),
+            new SignalStatus(submission, state, originTick, new TreeMap<>(), List.of()),
             entry.payload(),
             tick + entry.timeoutTicks(),
             SignalRoute.computeDigest(routes),
@@ -131,10 +213,9 @@ public final class SignalLog {
    * moves between them could get it twice, or from neither.
    */
   private boolean mayRetry(PendingValue value, long tick, DesiredState desired) {
-    long originTick = value.status().originTick();
+    SignalStatus newest = audit.streamNewest(value.getSignal()).findFirst().orElseThrow();
     return tick <= value.lastTick()
-        && audit.streamNewest(value.getSignal()).findFirst().orElseThrow().originTick()
-            == originTick
+        && newest.submission().equals(value.status().submission())
         && value.routeDigest() != 0
         && value.routeDigest()
             == SignalRoute.computeDigest(SignalRoute.findRoutes(desired, value.getSignal(), tick));
@@ -165,6 +246,9 @@ public final class SignalLog {
     String id = value.status().submission().id();
     audit.putStatus(value.status());
     pendingById.compute(id, (_, _) -> value.attempts().isEmpty() ? null : value);
+    if (value.attempts().isEmpty()) {
+      current.addOutcome(value);
+    }
     value.attempts().forEach(attempt -> idsByOffer.put(attempt.offer(), id));
   }
 }

@@ -1,9 +1,9 @@
 package io.bumpless.manager.state;
 
+import io.bumpless.manager.signal.SignalLog;
 import io.bumpless.model.Since;
 import io.bumpless.protocol.api.Administration;
 import io.bumpless.protocol.api.ChangeState;
-import io.bumpless.protocol.api.SignalStatus;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 public record AuditRecord(
     List<Change> changes,
     List<Administration.Action> actions,
-    @Since(4) List<SignalStatus> signalValues) {
+    @Since(4) SignalLog.Snapshot signals) {
   private static final int MAX_PART_BYTES = 2 << 20;
 
   /** What a record tells of a component's failure. It does not tell what a change has edited. */
@@ -41,9 +41,7 @@ public record AuditRecord(
             .map(Change::withoutDetails)
             .toList(),
         snapshot.administration().actions(),
-        snapshot.signals().statuses().stream()
-            .filter(status -> status.state() != SignalStatus.State.PENDING)
-            .toList());
+        snapshot.signals().withoutPendingValues());
   }
 
   /** Returns false also if {@code queue} has the applied changes of a later backup. */
@@ -78,8 +76,9 @@ public record AuditRecord(
     }
     int middleIndex = changes.size() / 2;
     return Stream.of(
-            new AuditRecord(changes.subList(0, middleIndex + 1), actions, signalValues),
-            new AuditRecord(changes.subList(middleIndex, changes.size()), List.of(), List.of()))
+            new AuditRecord(changes.subList(0, middleIndex + 1), actions, signals),
+            new AuditRecord(
+                changes.subList(middleIndex, changes.size()), List.of(), SignalLog.Snapshot.EMPTY))
         .flatMap(half -> half.encodeParts().stream())
         .toList();
   }

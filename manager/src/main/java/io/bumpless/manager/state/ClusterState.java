@@ -72,7 +72,7 @@ public final class ClusterState {
   private final Rollouts rollouts;
   private final EntryParts entryParts;
   private final ImportLog imports;
-  private final SignalLog signals;
+  private SignalLog signals;
   private final Overtaking overtaking;
   private DesiredState desired;
   private long maintenanceVersion;
@@ -320,6 +320,7 @@ public final class ClusterState {
       case LogEntry.SetSafeguard(SafeguardRequest request, Origin origin) ->
           administration.setSafeguard(request, origin);
       case LogEntry.SendSignal sent -> signals.addValue(sent, desired);
+      case LogEntry.RefreshSignal refresh -> signals.refreshValue(index, refresh, desired);
       case LogEntry.SettleSignals answers -> signals.settleOffers(answers, desired);
       case LogEntry.AddImport addition -> desired = imports.addImport(index, desired, addition);
       case LogEntry.DeleteImport deletion ->
@@ -353,7 +354,7 @@ public final class ClusterState {
     if (changes.isEmpty()) {
       changes.addAll(restored.changes());
       administration.prependActions(restored.actions());
-      signals.restoreStatuses(restored.signalValues());
+      signals = new SignalLog(restored.signals().withoutPendingValues());
       administration.addAction(origin, "restored the audit record of a backup", "");
     } else if (canStartRestore() && restored.canExtend(changes)) {
       changes.addAll(restored.changes().subList(1, restored.changes().size()));
@@ -545,6 +546,7 @@ public final class ClusterState {
     }
     Network network = requireNonNull(resolveNetwork(change, desired.deployment().network()));
     NetworkDiff diff = NetworkDiff.compute(desired.deployment().network(), network);
+    signals.addActivation(transition, desired.deployment(), diff, apply.epoch().activationTick());
     administration.addStateReplacement(change, transition, apply.unixUs());
     desired
         .findRestore(change.getId())

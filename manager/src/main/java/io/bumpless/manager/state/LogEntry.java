@@ -298,4 +298,9 @@ public sealed interface LogEntry {
   /** Takes the gateways' answers to those offers of signals that have none yet. */
   @Since(4)
   record SettleSignals(List<SignalAnswer> answers) implements LogEntry {}
+
+  /** Offers the current value of {@code signal} again, if a consumer is still known to lack it. */
+  @Since(4)
+  record RefreshSignal(String signal, long tick, long timeoutTicks, long unixUs)
+      implements LogEntry {}
 }

@@ -20,6 +20,7 @@ public record SignalStatus(
   /**
    * Who has sent what, and when by the leader's clock.
    *
+   * @param user empty if the managers repeat a value for new consumers
    * @param value as it was sent, but abbreviated if it is long
    * @param valueSha256 identifies the whole value
    */
