@@ -30,6 +30,15 @@ The verdict is unchanged, because a consumer that accepts every new input passed
 These are counted from the code, for a `wcet_us` of 100 or more. Shorter steps get no preview, which saves four of them. An unchanged component no longer computes a reference digest: that
 could only show a defect that already runs, which must not block another component's change.
 
+## One step downstream
+
+A consumer is rejected only if it throws on *all* new outputs, so its first success settles the verdict. Downstream of all edits, the screening therefore steps one tick instead of four.
+In a connected grid, those steps were most of a worker's rehearsals: about 80 components of 0.3 ms each, or 100 ms on its one core.
+
+- A consumer that rejects that tick leaves the next one without an input. That one asks for the second pass too. Without this rule, `checksAConsumerBehindOneThatRejectsSomeTicks` applies a bad change.
+- New code needs four inputs. The first attempt counted only the change's own edits, and rolled back a good change, because a predecessor's new version ran on samples behind it.
+- The verdict can differ in one case: a consumer rejects the running version's first output, accepts the new one's, and does the opposite on the other three. That change is now applied.
+
 ## Batches
 
 A batch of up to 64 components is one task of the compute lane. The lane runs its tasks in order, so a consumer can join the batch of its producer, and a chain on one worker

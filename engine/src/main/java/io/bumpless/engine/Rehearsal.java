@@ -50,6 +50,10 @@ public final class Rehearsal extends ReferenceCounted {
       boolean isInconclusive,
       @Nullable String failure) {
 
+    /** The result of a screening that cannot take place. */
+    public static final Result INCONCLUSIVE =
+        new Result(List.of(), List.of(), 0, 0, 0, 0, true, null);
+
     /** Returns the result of a rehearsal that has stepped nothing. */
     public static Result createEmpty(@Nullable String failure) {
       return new Result(List.of(), List.of(), 0, 0, 0, 0, false, failure);
@@ -140,14 +144,15 @@ public final class Rehearsal extends ReferenceCounted {
    * Like {@link #run}, for an unchanged component whose producers change. If it rejects one of
    * {@code ticks}, the result is inconclusive, and {@link #runConsumer} decides.
    *
-   * @param isDownstream true to omit the checks of {@link #run}; the result then counts no steps
+   * @param isDownstream true to omit the checks of {@link #run}; the result then counts no steps.
+   *     Only the first tick is stepped, because one accepted input lets a consumer pass
    */
   public Result screenConsumer(
       List<TickInputs> ticks, boolean isDownstream, LongSupplier threadCpuNs) {
     return runAndClose(
         () ->
             (isDownstream
-                    ? ConsumerCheck.computeOutputs(candidate.get(), base, ticks)
+                    ? ConsumerCheck.computeOutputs(candidate.get(), base, ticks.subList(0, 1))
                     : RehearsalRun.rehearseUnchanged(candidate.get(), base, ticks, threadCpuNs))
                 .asScreening());
   }

@@ -155,14 +155,17 @@ class RehearsalTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"true, 3, false", "true, 0, true", "false, 3, false", "false, 0, true"})
-  void screeningIsInconclusiveIfTheConsumerRejectsAnyInput(
-      boolean isDownstream, long input, boolean expected) {
+  @CsvSource({
+    "true, 1, 3, false", "true, 0, 3, true", "true, 1, 0, false",
+    "false, 1, 3, false", "false, 0, 3, true", "false, 1, 0, true"
+  })
+  void screeningIsInconclusiveIfTheConsumerRejectsAScreenedInput(
+      boolean isDownstream, long firstInput, long secondInput, boolean expected) {
     Instance divider = createDivider();
 
     Rehearsal.Result result =
         new Rehearsal(() -> divider, null, null)
-            .screenConsumer(createTicks(1, input, 2, 1, 1), isDownstream, () -> 0);
+            .screenConsumer(createTicks(firstInput, secondInput, 2, 1, 1), isDownstream, () -> 0);
 
     assertThat(result.failure()).isNull();
     assertThat(result.isInconclusive()).isEqualTo(expected);

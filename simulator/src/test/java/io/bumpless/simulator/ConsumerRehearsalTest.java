@@ -11,8 +11,10 @@ import io.bumpless.protocol.api.ChangeState;
 import io.bumpless.protocol.api.ChangeStatus;
 import io.bumpless.protocol.api.RestoreRequest;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -59,6 +61,24 @@ class ConsumerRehearsalTest {
     assertThat(change.state()).as(change.reason()).isEqualTo(expected);
     assertThat(change.reason().contains("consumer on worker-"))
         .isEqualTo(expected == ChangeState.ROLLED_BACK);
+  }
+
+  /** With one of the parities, the relay rejects the only tick of the screening. */
+  @ParameterizedTest
+  @CsvSource({"0, 16, ROLLED_BACK", "1, 16, ROLLED_BACK", "0, 32, APPLIED", "1, 32, APPLIED"})
+  void checksAConsumerBehindOneThatRejectsSomeTicks(
+      int parity, int newBytes, ChangeState expected) {
+    SavedStateFixture fixture = new SavedStateFixture(1, 4);
+    fixture.callLeader(service -> service.storeArtifact(SHA256, JAR));
+    fixture.callStateService(
+        service -> service.startRestore(new RestoreRequest("change-1", List.of(), List.of())));
+    assertThat(fixture.applyNetwork(createFailingChain(parity, 24)).state())
+        .isEqualTo(ChangeState.APPLIED);
+    fixture.simulation.runFor(Duration.ofSeconds(3));
+
+    ChangeStatus change = fixture.applyNetwork(createFailingChain(parity, newBytes));
+
+    assertThat(change.state()).as(change.reason()).isEqualTo(expected);
   }
 
   @Test
@@ -337,6 +357,26 @@ class ConsumerRehearsalTest {
                     false))
             .map(definition -> new ComponentSpec(definition.withArtifact(sha256), 3, List.of()))
             .toList());
+  }
+
+  /** The consumer shares no worker with its producers. */
+  private static Network createFailingChain(int failingTickParity, int producerBytes) {
+    List<ComponentSpec> components = new ArrayList<>();
+    for (ComponentSpec spec : createChain(producerBytes).components()) {
+      SortedMap<String, String> params = new TreeMap<>(spec.definition().params());
+      if (spec.name().equals("relay")) {
+        params.put("failing_tick_parity", Integer.toString(failingTickParity));
+      }
+      List<String> nodes =
+          spec.name().equals("consumer")
+              ? List.of("worker-0", "worker-1")
+              : List.of("worker-2", "worker-3");
+      components.add(new ComponentSpec(spec.definition().withParams(params), 2, nodes));
+    }
+    return new Network(
+        NetworkGenerator.TIMING,
+        List.of(new SubstationSpec("north", "consumer", null)),
+        components);
   }
 
   private static Network createChain(int producerBytes) {

@@ -25,7 +25,11 @@ public final class FixedSizeType implements ComponentType {
     int outputBytes = (int) setup.getParameters().getLong("output_bytes", 0, 64);
     boolean followsSize = setup.getParameters().getBoolean("follows_size", false);
     boolean comparesSizes = setup.getParameters().getBoolean("compares_sizes", false);
+    long failingTickParity = setup.getParameters().getLong("failing_tick_parity", -1, 1, -1);
     return step -> {
+      if (step.getTick() % 2 == failingTickParity) {
+        throw new IllegalArgumentException("the tick has failing_tick_parity");
+      }
       Input last = step.getInput(step.getInputCount() - 1);
       long value = inputBytes == 0 || !last.isPresent() ? 0 : last.getLong(inputBytes - Long.BYTES);
       int sizeBytes = outputBytes == INPUT_SIZE ? step.getInput(0).getSizeBytes() : outputBytes;

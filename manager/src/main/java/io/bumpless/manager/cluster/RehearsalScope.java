@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 public final class RehearsalScope {
   private final Transition transition;
   private final Deployment overlap;
+  private final List<Transition> predecessors;
 
   /** The pending epochs that the epoch of {@link #transition} does not include. */
   private final LongHashSet excludedEpochs = new LongHashSet();
@@ -45,7 +46,7 @@ public final class RehearsalScope {
   RehearsalScope(Transition transition, DesiredState desired, Deployment overlap) {
     this.transition = transition;
     this.overlap = overlap;
-    List<Transition> predecessors = desired.listPredecessors(transition);
+    predecessors = desired.listPredecessors(transition);
     desired.transitions().forEach(other -> excludedEpochs.add(other.epoch()));
     predecessors.forEach(other -> excludedEpochs.remove(other.epoch()));
     excludedEpochs.remove(transition.epoch());
@@ -61,7 +62,7 @@ public final class RehearsalScope {
     if (!transition.isDeferred()) {
       transition.rehearsedStreamIds().stream().filter(this::isRunning).forEach(streamIds::add);
       if (!predecessors.isEmpty() && !streamIds.isEmpty()) {
-        addUpstream(predecessors);
+        addUpstream();
       }
     }
   }
@@ -87,11 +88,16 @@ public final class RehearsalScope {
     return Optional.ofNullable(awaited);
   }
 
-  /** Returns those of {@code regionStreamIds} from which no path leads to an edited component. */
+  /**
+   * Returns those of {@code regionStreamIds} from which no path leads to new code, a predecessor's
+   * included.
+   */
   public List<Integer> findDownstreamIds(List<Integer> regionStreamIds) {
     Set<Integer> downstreamIds = new TreeSet<>(regionStreamIds);
     Deque<Integer> frontier = new ArrayDeque<>();
-    listRedefinitions().forEach(edit -> frontier.add(edit.streamId()));
+    Stream.concat(Stream.of(transition), predecessors.stream())
+        .flatMap(RehearsalScope::listRedefinitions)
+        .forEach(edit -> frontier.add(edit.streamId()));
     while (!frontier.isEmpty()) {
       int streamId = frontier.pop();
       if (downstreamIds.remove(streamId)) {
@@ -136,10 +142,8 @@ public final class RehearsalScope {
     return List.of();
   }
 
-  /**
-   * Adds the components whose outputs {@code predecessors} alter, as far as they feed this scope.
-   */
-  private void addUpstream(List<Transition> predecessors) {
+  /** Adds the components whose outputs the predecessors alter, as far as they feed this scope. */
+  private void addUpstream() {
     Map<Integer, Transition> causesByStream = new LinkedHashMap<>();
     for (Transition predecessor : predecessors) {
       predecessor.rehearsedStreamIds().forEach(id -> causesByStream.put(id, predecessor));
@@ -151,7 +155,9 @@ public final class RehearsalScope {
     if (!alteredLinks.isEmpty()) {
       awaited =
           findUpstream(
-                  listRedefinitions().map(Transition.Edit::streamId).toList(), Map.of(), isOnPath)
+                  listRedefinitions(transition).map(Transition.Edit::streamId).toList(),
+                  Map.of(),
+                  isOnPath)
               .stream()
               .filter(alteredLinks::containsKey)
               .map(linkId -> causesByStream.get(alteredLinks.get(linkId)))
@@ -185,8 +191,8 @@ public final class RehearsalScope {
     return upstreamIds;
   }
 
-  private Stream<Transition.Edit> listRedefinitions() {
-    return transition.edits().stream()
+  private static Stream<Transition.Edit> listRedefinitions(Transition editing) {
+    return editing.edits().stream()
         .filter(edit -> edit.revision() != null && !edit.isRewiredOnly());
   }
 

@@ -164,6 +164,10 @@ final class ReplicaRehearsal {
     }
     boolean isDownstream = task.isConsumerCheck();
     if (sources.evidence() == Evidence.CHANGED) {
+      if (isDownstream && lacksRehearsedInput()) {
+        opened.close();
+        return Rehearsal.Result.INCONCLUSIVE;
+      }
       return HeapGuard.callGuarded(() -> opened.screenConsumer(ticks, isDownstream, threadCpuNs));
     }
     return HeapGuard.callGuarded(
@@ -183,6 +187,12 @@ final class ReplicaRehearsal {
     if (rehearsal != null) {
       rehearsal.close();
     }
+  }
+
+  /** A producer that has rejected its only screened input may still accept later ones. */
+  private boolean lacksRehearsedInput() {
+    return sources.slotsByInput().values().stream()
+        .anyMatch(slot -> requireNonNull(slot.outputs).payloads().isEmpty());
   }
 
   private static boolean canStep(Replica replica, ReplicaRevision revision) {
