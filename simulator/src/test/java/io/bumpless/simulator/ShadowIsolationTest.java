@@ -184,9 +184,7 @@ class ShadowIsolationTest {
 
   private static Network editComponent(
       Network network, String name, UnaryOperator<ComponentDefinition> edit) {
-    return new Network(
-        network.timing(),
-        network.substations(),
+    return network.withComponents(
         network.components().stream()
             .map(
                 spec ->
