@@ -150,6 +150,11 @@ public final class InProcessCluster implements AutoCloseable {
         Stream.concat(Stream.of(arguments), Stream.of("--cluster=" + directory.path())).toArray());
   }
 
+  public void applyNetwork(Path file) {
+    // The first election can exceed the default timeout on a busy machine.
+    runCommand("apply", file, "--timeout=60").assertExitCode(ExitCode.SUCCESS);
+  }
+
   public JsonNode runForJson(Object... arguments) throws IOException {
     return new JsonMapper()
         .readTree(

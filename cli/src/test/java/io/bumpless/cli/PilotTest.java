@@ -128,7 +128,7 @@ class PilotTest {
     }
     var size = new ClusterSize(1, 3, 3);
     cluster = addResource(new InProcessCluster(directory.resolve("cluster"), size));
-    cluster.runCommand("apply", directory.resolve("network.json")).assertExitCode(ExitCode.SUCCESS);
+    cluster.applyNetwork(directory.resolve("network.json"));
     cluster.runCommand("credential", "issue", "dispatcher", "desk").assertExitCode(0);
     cluster.runCommand("credential", "issue", "dispatcher", "model").assertExitCode(0);
     cluster.runCommand("credential", "issue", "viewer", "historian").assertExitCode(0);

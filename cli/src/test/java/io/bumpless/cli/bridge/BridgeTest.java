@@ -114,7 +114,7 @@ class BridgeTest {
             "network.yaml",
             "rate_hz: 20\ndeadline_ms: 100\ninput_wait_ms: 40\nreplicas: 3",
             "rate_hz: 10\ndeadline_ms: 2000\ninput_wait_ms: 90\nreplicas: 1");
-    cluster.runCommand("apply", network).assertExitCode(0);
+    cluster.applyNetwork(network);
   }
 
   private Bridge startBridge(String name, String original, String replacement) throws IOException {

@@ -136,7 +136,7 @@ class SignalCommandTest {
 
   private void applyNetwork(String text) throws IOException {
     Path network = Files.writeString(directory.resolve("network.yaml"), text);
-    cluster.runCommand("apply", network).assertExitCode(ExitCode.SUCCESS);
+    cluster.applyNetwork(network);
   }
 
   /** Returns both outputs of the command. */

@@ -42,7 +42,7 @@ class SubscribeCommandTest {
   void startCluster() throws IOException {
     cluster = new InProcessCluster(directory.resolve("cluster"), new ClusterSize(1, 3, 3));
     Path network = Files.writeString(directory.resolve("network.yaml"), NETWORK);
-    cluster.runCommand("apply", network).assertExitCode(ExitCode.SUCCESS);
+    cluster.applyNetwork(network);
     cluster.runCommand("credential", "issue", "viewer", "historian").assertExitCode(0);
     cluster.runCommand("credential", "issue", "substation", "sub-1").assertExitCode(0);
   }
