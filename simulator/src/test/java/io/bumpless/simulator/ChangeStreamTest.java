@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 class ChangeStreamTest {
   private static final int RELAY_COUNT = 24;
   private static final long INTERVAL_NS = 50_000_000;
+  private static final long MANAGER_DELAY_NS = 60_000_000;
 
   private final FaultFixture fixture =
       new FaultFixture(
@@ -72,6 +73,28 @@ class ChangeStreamTest {
     fixture.runSeconds(15);
 
     assertThat(fetchHosts("hub")).hasSize(3).doesNotContain(lost);
+    testbed.checkDeadlines(_ -> true);
+  }
+
+  @Test
+  void cutsAndRepairsCompleteAlthoughEveryReportIsOutdated() {
+    fixture
+        .simulation
+        .getNetwork()
+        .setLinkDelaysNs(
+            (sender, receiver) ->
+                sender.startsWith("manager") == receiver.startsWith("manager")
+                    ? 0
+                    : MANAGER_DELAY_NS);
+    String drained = fetchHosts("hub").getFirst();
+    fixture.runSeconds(2);
+    long tick = testbed.getCurrentTick();
+
+    testbed.callLeader(service -> service.setDrained("operator", drained, true));
+    fixture.runSeconds(25);
+
+    assertThat(fixture.fetchCutTick()).isGreaterThan(tick);
+    assertThat(fetchHosts("hub")).hasSize(3).doesNotContain(drained);
     testbed.checkDeadlines(_ -> true);
   }
 

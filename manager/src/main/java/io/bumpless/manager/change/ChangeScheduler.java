@@ -39,12 +39,12 @@ public final class ChangeScheduler {
   /**
    * Proposes each step that is due.
    *
-   * @param isResolutionWaiting a single change goes on all the same, because it may be the remedy
+   * @param isMaintenanceWaiting a single change goes on all the same, because it may be the remedy
    * @param layout the newest that has been built, if any.
    */
-  public void advance(@Nullable Layout layout, boolean isResolutionWaiting) {
+  public void advance(@Nullable Layout layout, boolean isMaintenanceWaiting) {
     ClusterState state = context.getState();
-    isYielding = isResolutionWaiting && state.getChanges().getUnfinished().size() > 1;
+    isYielding = isMaintenanceWaiting && state.getChanges().getUnfinished().size() > 1;
     if (!ActivationBatch.createAll(state.getCommittedTransitions()).equals(batches)) {
       requestActivations();
     }

@@ -99,7 +99,7 @@ public final class Maintainer {
             () ->
                 planRound(
                     new Evidence(layout, observation, silentLinks), committedGroupIds, allowsCuts),
-            round -> finishRound(round, layout));
+            round -> finishRound(round, layout, observation));
   }
 
   /**
@@ -209,9 +209,9 @@ public final class Maintainer {
     return isDisputed;
   }
 
-  private void finishRound(Round round, Layout layout) {
+  private void finishRound(Round round, Layout layout, Observation observation) {
     isRunning = false;
-    changePause.recordRound(round.needsPause(), getMonotonicNs());
+    changePause.recordRound(round.needsPause(), observation.areAllNodesCurrent(), getMonotonicNs());
     LogEntry.Maintain maintenance = round.maintenance();
     if (!round.resolution().isEmpty()) {
       LogEntry.Resolve entry =
