@@ -68,6 +68,7 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Schedulability analysis](schedulability.md)
 - [The time to apply a change](time-to-apply.md)
 - [Concurrent changes](concurrent-changes.md)
+- [Concurrent changes in one connected graph](connected-changes.md)
 - [Automatic revert and rollouts](automatic-revert.md)
 - [Shadow runs](shadow-runs.md)
 

@@ -49,3 +49,5 @@ and clusters shared the machine, so the times are indicative. No run missed any 
 
 Two changes of one run missed the target of 1.5 s. The managers' log shows 0.6 and 0.8 s from their submission to their plans. Planning runs at a low
 priority, so the machine's other load is the probable cause, but that was not isolated, and nothing was fixed before the repetitions.
+
+A region is no longer the unit of locking: see [concurrent changes in one connected graph](connected-changes.md).
