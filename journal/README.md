@@ -445,3 +445,4 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 330: one timely vote hid a slow disk](bug-330-one-timely-vote-hides-slow-disk.md)
 - [Bug 370: two bridges compete while the cluster is overloaded](bug-370-bridges-compete-under-overload.md)
 - [Bug 450: a held command arrived after its bound](bug-450-held-commands-exceed-the-bound.md)
+- [Bug 480: the network history lost running versions](bug-480-history-loses-running-versions.md)

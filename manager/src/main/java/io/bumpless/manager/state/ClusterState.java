@@ -87,7 +87,8 @@ public final class ClusterState {
     desired = snapshot.desired();
     maintenanceVersion = snapshot.maintenanceVersion();
     planningVersion = snapshot.planningVersion();
-    history = snapshot.history();
+    history =
+        HistoryRecorder.restoreRunningVersions(snapshot.history(), snapshot.desired().deployment());
     rollouts = new Rollouts(snapshot.rollouts());
     entryParts = new EntryParts(snapshot.entryParts());
     changes = new ChangeQueue(snapshot.changes());

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Extends the {@link NetworkHistory} at each activation, and drops what has expired. */
@@ -49,8 +50,54 @@ final class HistoryRecorder {
             .orElse(history.firstTick());
     long firstTick =
         Math.max(countLimitTick, tick - RETENTION.toSeconds() * transition.timing().rateHz());
+    // Another region may have activated a change at a later tick already.
     return new NetworkHistory(transition.timing(), firstTick, components, groups)
-        .selectTicks(firstTick, tick);
+        .selectTicks(firstTick, Long.MAX_VALUE);
+  }
+
+  /**
+   * Adds the versions of {@code deployment} that {@code history} lacks. Earlier releases lost some.
+   */
+  static NetworkHistory restoreRunningVersions(NetworkHistory history, Deployment deployment) {
+    NetworkHistory running = history.selectTicks(Long.MAX_VALUE - 1, Long.MAX_VALUE);
+    Set<Integer> streamIds =
+        running.components().stream().map(ComponentVersion::streamId).collect(Collectors.toSet());
+    Set<Integer> groupIds =
+        running.groups().stream().map(GroupVersion::groupId).collect(Collectors.toSet());
+    List<ComponentVersion> components = new ArrayList<>(history.components());
+    for (DeployedComponent component : deployment.listRunningComponents()) {
+      if (!streamIds.contains(component.streamId())) {
+        long tick = deployment.getActivationTick(component.revisions().getLast().epoch());
+        components.add(
+            new ComponentVersion(
+                component.streamId(),
+                component.spec().definition(),
+                "",
+                false,
+                tick,
+                Long.MAX_VALUE));
+      }
+    }
+    List<GroupVersion> groups = new ArrayList<>(history.groups());
+    for (GatewayAssignment.GroupPlan plan : deployment.groups().values()) {
+      GatewayAssignment.GroupRevision revision = plan.revisions().getLast();
+      if (!groupIds.contains(plan.groupId()) && !revision.substations().isEmpty()) {
+        groups.add(createGroupVersion(plan, revision.epoch().activationTick()));
+      }
+    }
+    return new NetworkHistory(history.timing(), history.firstTick(), components, groups);
+  }
+
+  private static GroupVersion createGroupVersion(GatewayAssignment.GroupPlan plan, long tick) {
+    GatewayAssignment.GroupRevision revision = plan.revisions().getLast();
+    return new GroupVersion(
+        plan.groupId(),
+        plan.gateways(),
+        revision.substations(),
+        revision.delayedLinks(),
+        tick,
+        Long.MAX_VALUE,
+        revision.signals());
   }
 
   private static List<ComponentVersion> addComponents(
@@ -92,17 +139,7 @@ final class HistoryRecorder {
       List<GroupVersion> known, Transition transition, long tick) {
     Map<Integer, GroupVersion> added = new LinkedHashMap<>();
     for (GatewayAssignment.GroupPlan plan : transition.groups()) {
-      GatewayAssignment.GroupRevision revision = plan.revisions().getFirst();
-      added.put(
-          plan.groupId(),
-          new GroupVersion(
-              plan.groupId(),
-              plan.gateways(),
-              revision.substations(),
-              revision.delayedLinks(),
-              tick,
-              Long.MAX_VALUE,
-              revision.signals()));
+      added.put(plan.groupId(), createGroupVersion(plan, tick));
     }
     List<GroupVersion> groups = new ArrayList<>();
     for (GroupVersion version : known) {
