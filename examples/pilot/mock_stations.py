@@ -7,6 +7,7 @@ A line "BUS VOLTAGE" of standard input sets that bus's voltage in per unit. Each
 import argparse
 import asyncio
 import cmath
+import logging
 import math
 import struct
 import sys
@@ -72,4 +73,6 @@ async def serve_stations(port: int) -> None:
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--port", type=int, default=5020)
+    # pymodbus logs an error for each connection that a bridge closes.
+    logging.disable(logging.ERROR)
     asyncio.run(serve_stations(parser.parse_args().port))

@@ -15,12 +15,14 @@ import io.bumpless.protocol.SignalOffer;
 import io.bumpless.protocol.api.ChangeRequest;
 import io.bumpless.protocol.api.ChangeState;
 import io.bumpless.protocol.api.ChangeStatus;
+import io.bumpless.protocol.api.PlanReport;
 import io.bumpless.protocol.api.Safeguard;
 import io.bumpless.protocol.api.SafeguardRequest;
 import io.bumpless.protocol.api.SignalStatus;
 import io.bumpless.protocol.api.SignalStatus.State;
 import io.bumpless.runtime.simulation.Simulation;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -111,6 +113,22 @@ class SignalTest {
   }
 
   @Test
+  void refusesToGiveAHeldNameAnotherMeaning() {
+    Network running = createNetwork(1, "a", "b");
+    List<ComponentSpec> withProducer = new ArrayList<>(running.components());
+    withProducer.add(Probes.createProbe(SIGNAL, 1, "a"));
+    var event = new SignalSpec(SIGNAL, SignalSpec.Type.EVENT);
+
+    assertThat(listRefusals(new Network(running.timing(), running.substations(), withProducer)))
+        .contains("signal limit: a-relay would keep its held value, although the name passes");
+    assertThat(
+            listRefusals(
+                new Network(
+                    running.timing(), running.substations(), running.components(), List.of(event))))
+        .contains("although the type or length changes");
+  }
+
+  @Test
   void appliesOnceWheneverThePowerFails() {
     for (int delayMs = 0; delayMs < 100; delayMs += 9) {
       testbed.dispatcher.sendValue(SIGNAL);
@@ -196,6 +214,13 @@ class SignalTest {
     assertThat(status.state()).isEqualTo(State.PARTLY_APPLIED);
     assertThat(status.missedGroups()).hasSize(1);
     checkHistory();
+  }
+
+  private String listRefusals(Network network) {
+    return testbed
+        .<PlanReport>callLeader(service -> service.planChange(network))
+        .refusals()
+        .toString();
   }
 
   private SignalStatus sendValue(Duration timeout) {

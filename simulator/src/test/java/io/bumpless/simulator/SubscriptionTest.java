@@ -11,6 +11,7 @@ import io.bumpless.client.substation.CycleResult;
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
 import io.bumpless.model.NodeRole;
+import io.bumpless.model.StepRate;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -78,6 +79,27 @@ class SubscriptionTest {
         .hasSizeBetween(5, 6)
         .doesNotHaveDuplicates()
         .allMatch(unixUs -> unixUs % 1_000_000 == 0);
+  }
+
+  @Test
+  void deliversEachOutputOfASlowComponentThroughTheFailureOfAGateway() {
+    var slow =
+        Probes.createDefinition("slow", "1", "a", 100_000, Map.of())
+            .withRate(new StepRate(100, 7, 20));
+    fixture.applyNetwork(
+        Probes.createNetwork(
+            new ComponentSpec(slow, 3, List.of()), Probes.createProbe("a-relay", 1, "a")));
+    SimulatedSubscriber subscriber = subscribe(Duration.ZERO, "slow");
+    for (String gateway : fixture.testbed.getNames(NodeRole.GATEWAY)) {
+      fixture.testbed.waitUntil(() -> fixture.testbed.isSafeToStop(gateway), () -> gateway);
+      fixture.restartNodes(List.of(gateway));
+      fixture.runSeconds(6);
+    }
+
+    List<Long> ticks = subscriber.listEvents(Output.class).stream().map(Output::tick).toList();
+    assertThat(subscriber.listEvents(SubscriptionEvent.class)).hasSameSizeAs(ticks);
+    assertThat(ticks).hasSizeGreaterThan(3).allMatch(tick -> tick % 100 == 7);
+    assertThat(ticks.getLast() - ticks.getFirst()).isEqualTo(100L * (ticks.size() - 1));
   }
 
   @Test

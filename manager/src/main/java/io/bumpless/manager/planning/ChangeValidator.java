@@ -35,6 +35,7 @@ public final class ChangeValidator {
     if (network.substations().isEmpty() && deployment.network().substations().isEmpty()) {
       errors.add("neither the running network nor the new one has a substation");
     }
+    errors.addAll(SignalRedefinitions.findErrors(deployment.network(), network, diff));
     int rateHz = deployment.network().timing().rateHz();
     if (deployment.getEpoch().number() > 0 && network.timing().rateHz() != rateHz) {
       errors.add(

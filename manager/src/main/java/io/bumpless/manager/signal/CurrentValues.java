@@ -3,7 +3,6 @@ package io.bumpless.manager.signal;
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.Deployment;
 import io.bumpless.manager.state.Transition;
-import io.bumpless.model.SignalSpec;
 import io.bumpless.model.plan.NetworkDiff;
 import io.bumpless.protocol.api.SignalStatus;
 import java.util.Collections;
@@ -74,11 +73,7 @@ public final class CurrentValues {
   /** Forgets the values that no longer fit their signal. */
   void applyEdits(List<NetworkDiff.SignalEdit> edits) {
     for (NetworkDiff.SignalEdit edit : edits) {
-      SignalSpec before = edit.before();
-      SignalSpec after = edit.after();
-      if (after == null
-          || (before != null
-              && (before.type() != after.type() || before.length() != after.length()))) {
+      if (edit.after() == null || edit.changesPayloadLayout()) {
         entriesBySignal.remove(edit.name());
         requiredTicksBySignal.remove(edit.name());
       }

@@ -100,9 +100,9 @@ public final class ChangeOrder {
     if (names.isEmpty() && resetNames.isEmpty()) {
       names.add(deployment.findFirstName(names));
     }
-    edits.signals().forEach(edit -> names.add(edit.name()));
     Set<String> replacedNames = edits.collectReplacedProducers();
     replacedNames.addAll(resetNames);
+    edits.signals().forEach(edit -> replacedNames.add(edit.name()));
     replacedNames.addAll(edits.listRateEdits());
     Set<String> delayedProducerNames = new HashSet<>();
     for (Network entries : List.of(edits.createOldEntries(), edits.createNewEntries())) {

@@ -57,7 +57,15 @@ public record NetworkDiff(
       String name, @Nullable SubstationSpec before, @Nullable SubstationSpec after) {}
 
   /** A signal that is added, removed or different. */
-  public record SignalEdit(String name, @Nullable SignalSpec before, @Nullable SignalSpec after) {}
+  public record SignalEdit(String name, @Nullable SignalSpec before, @Nullable SignalSpec after) {
+
+    /** Returns true if the signal stays, with another type or length. */
+    public boolean changesPayloadLayout() {
+      return before != null
+          && after != null
+          && (before.type() != after.type() || before.length() != after.length());
+    }
+  }
 
   private interface EditFactory<T, E> {
     E create(String name, @Nullable T before, @Nullable T after);
