@@ -34,8 +34,11 @@ public final class CheckpointWriter {
   private static final long SHARED_FILE_BURST_NS = 10 * SHARED_FILE_INTERVAL_NS;
   private static final long MAX_SHARED_IMAGE_BYTES = 4 << 20;
 
-  /** For all snapshots of a worker that a cut or a change waits for. */
-  private static final long FOREGROUND_BYTES_PER_SECOND = 256 << 20;
+  /**
+   * For all snapshots of a worker that a cut or a change waits for. At twice this rate, the workers
+   * of one machine saturated its disk, and delayed the gateways' fsyncs.
+   */
+  private static final long FOREGROUND_BYTES_PER_SECOND = 128 << 20;
 
   /** Per component, because each unwritten image retains the data that later steps overwrite. */
   private static final int MAX_PENDING_IMAGES = 4;
@@ -49,8 +52,7 @@ public final class CheckpointWriter {
   private final CheckpointStore store;
   private final IncrementalPolicy policy;
   private final PendingImages pending = new PendingImages();
-  private final FileJob.Starter foreground;
-  private final FileJob.Starter unthrottled;
+  private final FileJob.Starter starter;
   private final SnapshotChain.Context chainContext;
   private final Map<Integer, SnapshotChain> chainsByStream = new TreeMap<>();
   private final List<SnapshotImage> collected = new ArrayList<>();
@@ -63,16 +65,15 @@ public final class CheckpointWriter {
     this.environment = environment;
     this.store = store;
     this.policy = policy;
-    foreground =
+    starter =
         new FileJob.Starter(
             environment, pacer, new WriteThrottle(environment, FOREGROUND_BYTES_PER_SECOND));
-    unthrottled =
-        new FileJob.Starter(environment, pacer, new WriteThrottle(environment, Long.MAX_VALUE));
     chainContext =
         new SnapshotChain.Context(
             environment,
             store,
             pending,
+            starter,
             new Compactor(environment, store, pacer, policy.maxDeltaCount()));
   }
 
@@ -112,7 +113,7 @@ public final class CheckpointWriter {
       CheckpointArchive archive = store.getArchive();
       boolean isArchived =
           archive.isArchivedTick(tick) && !archive.isArchivedTick(tick - schedule.intervalTicks());
-      getOrStartChain(streamId, state).addSnapshot(tick, isArchived, foreground);
+      getOrStartChain(streamId, state).addSnapshot(tick, isArchived);
     } else {
       endChain(streamId);
       write(new LiveImage(streamId, tick, state.openSnapshot()));
@@ -132,12 +133,12 @@ public final class CheckpointWriter {
   }
 
   /**
-   * Stores a large state that was copied after {@code tick}, as fast as a copy of the cut would be,
-   * so that this disk holds the following cuts.
+   * Stores a large state that was copied after {@code tick}, so that this disk holds the following
+   * cuts.
    */
   public void continueFromCopy(ComponentPlan plan, long tick, State state) {
     if (isIncremental(plan, state) && !hasSnapshot(plan.streamId(), tick)) {
-      getOrStartChain(plan.streamId(), state).addSnapshot(tick, false, unthrottled);
+      getOrStartChain(plan.streamId(), state).addSnapshot(tick, false);
     }
   }
 
@@ -223,7 +224,7 @@ public final class CheckpointWriter {
   }
 
   private void writeFile(List<SnapshotImage> images) {
-    foreground.startJob(
+    starter.startJob(
         new WholeContent(images),
         () -> images.stream().anyMatch(pending::containsImage),
         index -> {

@@ -17,7 +17,11 @@ import org.jspecify.annotations.Nullable;
 final class SnapshotChain {
   /** What the chains of a worker share. */
   record Context(
-      Environment environment, CheckpointStore store, PendingImages pending, Compactor compactor) {}
+      Environment environment,
+      CheckpointStore store,
+      PendingImages pending,
+      FileJob.Starter starter,
+      Compactor compactor) {}
 
   /**
    * A snapshot that waits for its predecessor.
@@ -25,8 +29,7 @@ final class SnapshotChain {
    * @param log the writes since that one, or null if they are unknown
    * @param isArchived whether the archive needs a whole image of it
    */
-  private record Entry(
-      LiveImage image, @Nullable WriteLog log, boolean isArchived, FileJob.Starter starter) {}
+  private record Entry(LiveImage image, @Nullable WriteLog log, boolean isArchived) {}
 
   /** The newest stored snapshot, and the checksums of its blocks, which are empty if unknown. */
   private record Head(SnapshotNode node, int[] checksums) {}
@@ -58,13 +61,13 @@ final class SnapshotChain {
   }
 
   /** Takes a snapshot of the state, which is that after {@code tick}. */
-  void addSnapshot(long tick, boolean isArchived, FileJob.Starter starter) {
+  void addSnapshot(long tick, boolean isArchived) {
     LiveImage image =
         new LiveImage(streamId, tick, state.openSnapshot(SnapshotPolicy.OVERWRITE_LOG));
     WriteLog log = state.endWriteLog();
     state.startWriteLog(IncrementalPolicy.getMaxLogBytes(state.getSizeBytes()));
     context.pending().addImage(image);
-    entries.add(new Entry(image, log, isArchived, starter));
+    entries.add(new Entry(image, log, isArchived));
     if (entries.size() == 1) {
       writeNextEntry();
     }
@@ -95,7 +98,7 @@ final class SnapshotChain {
   private void writeDelta(Entry entry, WriteLog log, Head parent) {
     DeltaContent content =
         new DeltaContent(entry.image(), log, parent.node().layer.extent(), parent.checksums());
-    entry
+    context
         .starter()
         .startJob(
             content,
@@ -120,7 +123,7 @@ final class SnapshotChain {
       context.environment().pathCounter().countPath(SnapshotPath.WRITE_LOG_OVERFLOWED);
     }
     setHead(null);
-    entry
+    context
         .starter()
         .startJob(
             new WholeContent(List.of(entry.image())),
