@@ -42,11 +42,6 @@ final class TransitionPlanner {
   /** A change is rolled back if its state moves more slowly than this. */
   private static final long MIN_BYTES_PER_SECOND = 4 << 20;
 
-  /** A rehearsal runs a long step about five times, and shares its core with the live one. */
-  private static final int MAX_SLOW_RUN_COUNT = 16;
-
-  private static final long MAX_CHECKED_SLOW_STEP_US = 1_000_000;
-
   private final PlanRequest request;
   private final NetworkGraph graph;
   private final StreamIds streamIds;
@@ -106,17 +101,17 @@ final class TransitionPlanner {
     Map<String, String> regionKeysByGroup = scope.listGroups();
     List<GatewayAssignment.GroupPlan> groupPlans =
         groups.createPlans(regionKeysByGroup.keySet(), epoch);
-    List<String> rehearsedNames =
-        request.desired().findRestore(changeId).isPresent()
-            ? List.of()
-            : graph.findDownstream(request.profiles().keySet()).stream()
-                .filter(this::isRehearsed)
-                .toList();
-    List<Integer> rehearsedIds = rehearsedNames.stream().map(streamIds::get).toList();
+    RehearsalSelection rehearsals =
+        RehearsalSelection.select(
+            graph,
+            request.desired().findRestore(changeId).isPresent()
+                ? Set.of()
+                : request.profiles().keySet());
+    List<Integer> rehearsedIds = rehearsals.names().stream().map(streamIds::get).toList();
     PlanReporter reporter = new PlanReporter(request, edits);
     long timeoutUs =
         BASE_TIMEOUT_US
-            + estimateSlowRehearsalsUs(rehearsedNames)
+            + rehearsals.slowDurationUs()
             + reporter.getPreparedBytes() / MIN_BYTES_PER_SECOND * 1_000_000;
     Transition transition =
         new Transition(
@@ -351,23 +346,6 @@ final class TransitionPlanner {
     return rates.appendRate(
         request.desired().lastEpoch() + 1,
         requireNonNull(graph.findComponent(name)).definition().rate());
-  }
-
-  /** No change of a producer waits for the long steps of a slow consumer, which no cycle reads. */
-  private boolean isRehearsed(String name) {
-    ComponentSpec spec = requireNonNull(graph.findComponent(name));
-    return !spec.hasLongPeriod()
-        || spec.definition().wcetUs() <= MAX_CHECKED_SLOW_STEP_US
-        || request.profiles().containsKey(name);
-  }
-
-  /** Returns the time in which the slow components downstream of the edits can be rehearsed. */
-  private long estimateSlowRehearsalsUs(List<String> rehearsedNames) {
-    return rehearsedNames.stream()
-        .flatMap(name -> Stream.ofNullable(graph.findComponent(name)))
-        .filter(ComponentSpec::hasLongPeriod)
-        .mapToLong(spec -> MAX_SLOW_RUN_COUNT * spec.definition().wcetUs())
-        .sum();
   }
 
   private String findUpstreamSubstation(String component) {
