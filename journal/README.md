@@ -20,6 +20,7 @@ time; the [manual](../README.md#documentation) describes today's.
 - [The result log](result-log.md)
 - [Signals](signals.md)
 - [Subscriptions to voted outputs](subscriptions.md)
+- [Slow components](slow-components.md)
 - [Copying history back to a gateway](history-recovery.md)
 - [Cycle counts that do not fall](cycle-counts.md)
 
@@ -446,3 +447,4 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 370: two bridges compete while the cluster is overloaded](bug-370-bridges-compete-under-overload.md)
 - [Bug 450: a held command arrived after its bound](bug-450-held-commands-exceed-the-bound.md)
 - [Bug 480: the network history lost running versions](bug-480-history-loses-running-versions.md)
+- [Bug 500: a slow output is lost before it is due](bug-500-slow-output-lost-before-it-is-due.md)

@@ -2,6 +2,7 @@ package io.bumpless.protocol;
 
 import io.bumpless.model.StepRate;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
 import java.util.function.UnaryOperator;
@@ -82,6 +83,16 @@ public record RateHistory(List<Entry> entries) {
       endTick = entry.start.activationTick();
     }
     return NO_TICK;
+  }
+
+  /** Like {@link #findReleaseTick}, but for every rate, whenever it starts, and newest first. */
+  public List<Long> listCandidateTicks(long dueTick) {
+    return entries.stream()
+        .map(Entry::rate)
+        .filter(rate -> rate.isReleaseTick(dueTick - rate.latencyTicks()))
+        .map(rate -> dueTick - rate.latencyTicks())
+        .sorted(Comparator.reverseOrder())
+        .toList();
   }
 
   /** Returns true if a delayed consumer can expect an output at {@code tick}. */

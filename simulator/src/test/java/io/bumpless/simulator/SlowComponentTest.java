@@ -8,6 +8,11 @@ import io.bumpless.model.Network;
 import io.bumpless.model.NodeRole;
 import io.bumpless.model.StepRate;
 import io.bumpless.model.SubstationSpec;
+import io.bumpless.model.Topology;
+import io.bumpless.protocol.GatewayCommand;
+import io.bumpless.protocol.api.ChangeRequest;
+import io.bumpless.protocol.api.ChangeState;
+import io.bumpless.protocol.api.ChangeStatus;
 import io.bumpless.protocol.api.ClusterStatus;
 import io.bumpless.protocol.api.Problem;
 import io.bumpless.runtime.simulation.SimulatedNode;
@@ -18,10 +23,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Slow components on workers with one core, where each step takes its declared time. */
 class SlowComponentTest {
@@ -92,6 +101,30 @@ class SlowComponentTest {
   }
 
   @Test
+  void slowVersionThatFailsInEveryStepIsRolledBack() {
+    ComponentSpec running = createSlow("scada", 1, SCADA_RATE, 500_000, 0, 1, 2);
+    applyNetwork(running);
+    ComponentDefinition throwing =
+        running
+            .definition()
+            .withParams(new TreeMap<>(Map.of("state_bytes", "8192", "fault", "throw")));
+    ChangeRequest request =
+        new ChangeRequest(
+            "throwing",
+            createNetwork(1, new ComponentSpec(throwing, 3, running.nodes())),
+            null,
+            false,
+            "",
+            new TreeMap<>(),
+            false);
+
+    ChangeStatus status = testbed.awaitChange(service -> service.submitChange("operator", request));
+
+    assertThat(status.state()).isEqualTo(ChangeState.ROLLED_BACK);
+    assertThat(status.reason()).contains("scada", "injected fault: throw");
+  }
+
+  @Test
   void gatewaysThatRestartGetAnOutputAgainBeforeItIsDue() {
     applyNetwork(createSlow("scada", 1, new StepRate(400, 0, 400), 1_000, 0, 1, 2));
     runUntilRelease(new StepRate(400, 0, 400));
@@ -103,6 +136,22 @@ class SlowComponentTest {
     runForSeconds(12);
 
     checkNothingIsLate();
+  }
+
+  @Test
+  @ExpectedToFail("Bug 500: the output is in no snapshot")
+  void outputThatIsNotDueYetSurvivesARestartOfAllNodes() {
+    StepRate rate = new StepRate(1200, 100, 1200);
+    applyNetwork(createSlow("scada", 1, rate, 1_000, 0, 1, 2));
+    runUntilRelease(rate);
+    runForSeconds(30);
+    for (Topology.Node node : testbed.cluster.getTopology().nodes()) {
+      testbed.simulation.getNode(node.name()).crash();
+      testbed.simulation.getNode(node.name()).start();
+    }
+    runForSeconds(35);
+
+    assertThat(testbed.checkHistory()).isEmpty();
   }
 
   @Test
@@ -121,6 +170,39 @@ class SlowComponentTest {
     }
 
     checkNothingIsLate();
+  }
+
+  /** The old and the new rate both have an output for one tick, which a lone gateway starts. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 50, 100, 150})
+  void gatewayThatLagsBehindAnActivationSealsNoSupersededOutput(int pauseDelayMs) {
+    StepRate oldRate = new StepRate(60, 0, 40);
+    applyNetwork(createSlow("scada", 1, oldRate, 1_000, 0, 1, 2));
+    runUntilRelease(oldRate);
+    testbed.simulation.runFor(Duration.ofMillis(900));
+    List<SimulatedNode> paused =
+        Stream.of("gateway-1", "gateway-2").map(testbed.simulation::getNode).toList();
+    AtomicBoolean isRequested = new AtomicBoolean();
+    var _ =
+        testbed
+            .simulation
+            .getNetwork()
+            .addFilter(
+                (_, _, message) -> {
+                  if (message instanceof GatewayCommand.Activate && !isRequested.getAndSet(true)) {
+                    long delayNs = Duration.ofMillis(pauseDelayMs).toNanos();
+                    testbed.simulation.schedule(
+                        delayNs,
+                        () ->
+                            paused.forEach(
+                                node -> node.stallProcess(Duration.ofSeconds(3).toNanos())));
+                  }
+                  return true;
+                });
+    applyNetwork(createSlow("scada", 1, new StepRate(2, 0, 2), 1_000, 0, 1, 2));
+    runForSeconds(5);
+
+    testbed.checkHistory();
   }
 
   @Test

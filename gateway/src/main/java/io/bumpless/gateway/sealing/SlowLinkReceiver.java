@@ -32,20 +32,35 @@ final class SlowLinkReceiver extends LinkReceiver {
         || context.collector().getInputs(tick).isResolved(link.sealedStreamId())) {
       return false;
     }
-    if (!subscription.readFrame(releaseTick, frame)) {
-      return !isStalled && releaseTick >= subscription.getEndTick();
-    }
-    // A member that lags may not know yet that the producer has switched to another rate.
-    StepRate rate = link.rates().findRate(frame.getEpoch());
-    frame.readValue(0, value);
-    if (value.kind() == ValueKind.PRESENT
-        && rate != null
-        && releaseTick + rate.latencyTicks() == tick) {
-      byte[] sealed = HeldValue.encode(releaseTick, value);
-      value.wrap(ValueKind.PRESENT, sealed, 0, sealed.length);
-      context.collector().storeInput(tick, link.sealedStreamId(), value);
+    // A member that lags may not know yet that the producer has switched to another rate. So it
+    // looks at each tick whose output could be due, from the newest on.
+    for (long candidate : link.rates().listCandidateTicks(tick)) {
+      if (candidate < releaseTick) {
+        break;
+      }
+      if (!subscription.readFrame(candidate, frame)) {
+        return !isStalled && candidate >= subscription.getEndTick();
+      }
+      if (offerOutput(candidate, tick)) {
+        break;
+      }
     }
     return false;
+  }
+
+  /** Returns false unless {@link #frame} has an output of {@code releaseTick} for {@code tick}. */
+  private boolean offerOutput(long releaseTick, long tick) {
+    StepRate rate = link.rates().findRate(frame.getEpoch());
+    frame.readValue(0, value);
+    if (value.kind() != ValueKind.PRESENT
+        || rate == null
+        || releaseTick + rate.latencyTicks() != tick) {
+      return false;
+    }
+    byte[] sealed = HeldValue.encode(releaseTick, value);
+    value.wrap(ValueKind.PRESENT, sealed, 0, sealed.length);
+    context.collector().storeInput(tick, link.sealedStreamId(), value);
+    return true;
   }
 
   @Override
