@@ -4,6 +4,7 @@ import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
 import io.bumpless.model.Sha256;
 import io.bumpless.model.Since;
+import io.bumpless.model.Timing;
 import io.bumpless.model.plan.NetworkDiff;
 import io.bumpless.model.plan.NetworkMerge;
 import io.bumpless.protocol.Codec;
@@ -57,7 +58,7 @@ public record ChangeRequest(
   public static final long MAX_AUTO_REVERT_MS = Duration.ofDays(7).toMillis();
 
   /** The first format version that encodes signals, and the rates of slow components. */
-  private static final int HELD_NAMES_VERSION = 4;
+  private static final int NEWER_FIELDS_VERSION = 4;
 
   public ChangeRequest {
     importedStates = Objects.requireNonNullElse(importedStates, Collections.emptySortedMap());
@@ -198,10 +199,14 @@ public record ChangeRequest(
     ChangeRequest content =
         new ChangeRequest("", network, null, false, "", importedStates, false).withBase(base);
     // Fixed versions keep stored hashes valid. Version 1 has every hashed field but the base.
-    boolean hasHeldNames =
-        !network.findHeldNames().isEmpty() || (base != null && !base.findHeldNames().isEmpty());
-    int version = hasHeldNames ? HELD_NAMES_VERSION : (base == null ? 1 : 2);
+    boolean hasNewerFields = hasNewerFields(network) || (base != null && hasNewerFields(base));
+    int version = hasNewerFields ? NEWER_FIELDS_VERSION : (base == null ? 1 : 2);
     return Sha256.computeHex(Codec.of(ChangeRequest.class, version).encode(content));
+  }
+
+  private static boolean hasNewerFields(Network hashed) {
+    return !hashed.findHeldNames().isEmpty()
+        || hashed.timing().recoveryTimeS() != Timing.DEFAULT_RECOVERY_TIME_S;
   }
 
   /** Returns an equivalent request without the entries that equal those of the base. */
