@@ -1,21 +1,13 @@
 package io.bumpless.worker.snapshot;
 
-import static java.util.Objects.requireNonNull;
-
 import io.bumpless.protocol.SavedStateId;
 import io.bumpless.protocol.TransferMessage;
 import io.bumpless.protocol.WorkerReport;
 import io.bumpless.runtime.Environment;
-import io.bumpless.runtime.Scheduler;
-import io.bumpless.runtime.Storage;
-import io.bumpless.runtime.StorageFile;
 import io.bumpless.worker.scheduling.Pacer;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +15,6 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -38,21 +29,14 @@ import org.slf4j.LoggerFactory;
 public final class CheckpointStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointStore.class);
 
-  /** An empty file with this prefix revokes one snapshot of a file that others still use. */
-  private static final String TOMBSTONE_PREFIX = "revoked-";
-
   /** The name of an empty file is this prefix and the {@link #getGeneration generation}. */
   private static final String GENERATION_PREFIX = "generation-";
 
-  /** What a delta names as its parent. */
-  private record Identity(int streamId, long tick, int digest) {}
-
   private final Environment environment;
   private final CheckpointArchive archive;
+  private final SnapshotFiles files;
   private final Int2ObjectHashMap<NavigableMap<Long, SnapshotNode>> snapshotsByStream =
       new Int2ObjectHashMap<>();
-  private final Map<String, Integer> snapshotCountsByFile = new HashMap<>();
-  private final NavigableSet<String> tombstoneNames = new TreeSet<>();
   private final Set<SnapshotNode> compactedNodes = new LinkedHashSet<>();
   private final DigestIndex digests = new DigestIndex();
 
@@ -64,6 +48,7 @@ public final class CheckpointStore {
   public CheckpointStore(Environment environment) {
     this.environment = environment;
     archive = new CheckpointArchive(environment);
+    files = new SnapshotFiles(environment, archive);
   }
 
   /** Returns the generation up to which the snapshots that resolutions invalidate are revoked. */
@@ -74,9 +59,9 @@ public final class CheckpointStore {
   /** Records {@code newGeneration} on disk, after the revocations so far. */
   public void raiseGeneration(long newGeneration) {
     if (newGeneration > generation) {
-      createEmptyFile(GENERATION_PREFIX + newGeneration);
+      files.createEmptyFile(GENERATION_PREFIX + newGeneration);
       if (generation > 0) {
-        deleteFile(GENERATION_PREFIX + generation);
+        files.deleteFile(GENERATION_PREFIX + generation);
       }
       generation = newGeneration;
     }
@@ -96,27 +81,21 @@ public final class CheckpointStore {
     return archive;
   }
 
-  /** Reads the catalog, and deletes unfinished and corrupt files. Blocks on storage. */
+  /**
+   * Reads the catalog, and blocks on storage. The ancestors of a delta return to it, until the next
+   * assignment deletes them again.
+   */
   public void load() throws IOException {
-    Storage storage = environment.storage();
-    for (String name : storage.list(CheckpointFile.PARTIAL_PREFIX)) {
-      deleteFile(name);
-    }
-    for (String name : storage.list(GENERATION_PREFIX)) {
+    for (String name : environment.storage().list(GENERATION_PREFIX)) {
       generation = Math.max(generation, Long.parseLong(name.substring(GENERATION_PREFIX.length())));
     }
-    tombstoneNames.addAll(storage.list(TOMBSTONE_PREFIX));
-    List<DiskImage.Layer> layers = new ArrayList<>();
-    for (String name : storage.list(CheckpointFile.NAME_PREFIX)) {
-      CheckpointFile.Index index = CheckpointFile.readIndex(storage, name);
-      if (index == null) {
-        LOGGER.warn("Deleting {}: its index is corrupt", name);
-        deleteFile(name);
+    for (SnapshotNode node : files.loadNodes()) {
+      if (isRevoked(node)) {
+        files.releaseNode(node);
       } else {
-        layers.addAll(registerFile(index));
+        addNode(node, true);
       }
     }
-    addLoadedLayers(layers);
   }
 
   /**
@@ -272,9 +251,9 @@ public final class CheckpointStore {
 
   /** Adds the whole images that {@code isValid} accepts by position, and revokes the others. */
   void addFile(CheckpointFile.Index index, IntPredicate isValid) {
-    List<DiskImage.Layer> layers = registerFile(index);
-    for (int position = 0; position < layers.size(); position++) {
-      addNode(createNode(layers.get(position), null), isValid.test(position));
+    List<SnapshotNode> nodes = files.createNodes(index, null);
+    for (int position = 0; position < nodes.size(); position++) {
+      addNode(nodes.get(position), isValid.test(position));
     }
   }
 
@@ -284,26 +263,22 @@ public final class CheckpointStore {
    */
   @Nullable SnapshotNode addSnapshot(
       CheckpointFile.Index index, @Nullable SnapshotNode parent, boolean isValid) {
-    SnapshotNode node = createNode(registerFile(index).getFirst(), parent);
+    SnapshotNode node = files.createNodes(index, parent).getFirst();
     addNode(node, isValid);
     return isValid ? node : null;
   }
 
   /** Keeps the files of {@code node}, also after it has left the catalog. */
   void retainSnapshot(SnapshotNode node) {
-    node.referenceCount++;
+    files.retainNode(node);
   }
 
-  void releaseSnapshot(SnapshotNode released) {
-    for (SnapshotNode node = released;
-        node != null && --node.referenceCount == 0;
-        node = node.parent) {
-      releaseFile(node.layer.fileName());
-    }
+  void releaseSnapshot(SnapshotNode node) {
+    files.releaseNode(node);
   }
 
   boolean isRevoked(SnapshotNode node) {
-    return isRevoked(node.layer);
+    return files.isRevoked(node.layer);
   }
 
   void startCompaction(SnapshotNode node) {
@@ -320,13 +295,9 @@ public final class CheckpointStore {
     boolean isReplaced = false;
     if (index != null
         && (isRevoked(node) || index.extents().getFirst().computeDigest() != node.digest)) {
-      deleteFile(index.name());
+      files.deleteFile(index.name());
     } else if (index != null) {
-      releaseFile(node.layer.fileName());
-      releaseSnapshot(requireNonNull(node.parent));
-      node.layer = registerFile(index).getFirst();
-      node.parent = null;
-      node.isCorrupt = false;
+      files.replaceDelta(node, index);
       isReplaced = true;
       if (!getSnapshots(node.getStreamId()).containsValue(node)) {
         offerIfArchived(node);
@@ -334,58 +305,6 @@ public final class CheckpointStore {
     }
     releaseSnapshot(node);
     return isReplaced;
-  }
-
-  /**
-   * The ancestors of a delta return to the catalog, until the next cut deletes them again. Of
-   * snapshots with equal content, it keeps the one that needs the fewest files.
-   */
-  private void addLoadedLayers(List<DiskImage.Layer> layers) {
-    layers.sort(
-        Comparator.<DiskImage.Layer>comparingLong(layer -> layer.extent().tick())
-            .thenComparing(this::isRevoked)
-            .thenComparing(layer -> layer.extent().delta() != null));
-    Map<Identity, SnapshotNode> nodes = new LinkedHashMap<>();
-    for (DiskImage.Layer layer : layers) {
-      CheckpointFile.Extent extent = layer.extent();
-      Identity identity = new Identity(extent.streamId(), extent.tick(), extent.computeDigest());
-      Delta delta = extent.delta();
-      SnapshotNode parent =
-          delta == null
-              ? null
-              : nodes.get(
-                  new Identity(extent.streamId(), delta.parentTick(), delta.parentDigest()));
-      if (nodes.containsKey(identity) || (delta != null && parent == null)) {
-        releaseFile(layer.fileName());
-      } else {
-        SnapshotNode node = createNode(layer, parent);
-        nodes.put(identity, node);
-        if (!isRevoked(layer)) {
-          retainSnapshot(node);
-          addNode(node, true);
-        }
-      }
-    }
-    nodes.values().forEach(this::releaseSnapshot);
-  }
-
-  /** Counts a reference to the file for each of the returned layers. */
-  private List<DiskImage.Layer> registerFile(CheckpointFile.Index index) {
-    runOnDiskLane(() -> archive.addLiveFile(index));
-    snapshotCountsByFile.put(index.name(), index.extents().size());
-    return index.extents().stream()
-        .map(extent -> new DiskImage.Layer(index.name(), extent))
-        .toList();
-  }
-
-  /** The caller gets one reference. */
-  private SnapshotNode createNode(DiskImage.Layer layer, @Nullable SnapshotNode parent) {
-    if (parent != null) {
-      retainSnapshot(parent);
-    }
-    SnapshotNode node = new SnapshotNode(layer, parent);
-    retainSnapshot(node);
-    return node;
   }
 
   /** Takes over one reference to {@code node}. */
@@ -421,56 +340,16 @@ public final class CheckpointStore {
         && !isRevoked(node);
   }
 
-  private boolean isRevoked(DiskImage.Layer layer) {
-    return !tombstoneNames.isEmpty() && tombstoneNames.contains(getTombstoneName(layer));
-  }
-
   private void offerIfArchived(SnapshotNode node) {
     if (isArchivable(node)) {
       DiskImage.Layer layer = node.layer;
-      runOnDiskLane(() -> archive.releaseImage(layer.fileName(), layer.extent()));
+      files.runOnDiskLane(() -> archive.releaseImage(layer.fileName(), layer.extent()));
       onArchived.run();
     }
   }
 
-  private void releaseFile(String name) {
-    if (snapshotCountsByFile.merge(name, -1, Integer::sum) == 0) {
-      snapshotCountsByFile.remove(name);
-      String prefix = TOMBSTONE_PREFIX + name + "-";
-      Set<String> obsoleteNames = tombstoneNames.subSet(prefix, prefix + Character.MAX_VALUE);
-      boolean hasRevokedImage = !obsoleteNames.isEmpty();
-      runOnDiskLane(() -> archive.releaseFile(name, hasRevokedImage));
-      obsoleteNames.forEach(this::deleteFile);
-      obsoleteNames.clear();
-    }
-  }
-
-  private static String getTombstoneName(DiskImage.Layer layer) {
-    CheckpointFile.Extent extent = layer.extent();
-    return TOMBSTONE_PREFIX + layer.fileName() + "-" + extent.streamId() + "-" + extent.tick();
-  }
-
   private void writeTombstone(SnapshotNode node) {
-    String name = getTombstoneName(node.layer);
-    tombstoneNames.add(name);
+    files.writeTombstone(node.layer);
     revocationCount++;
-    createEmptyFile(name);
-  }
-
-  private void createEmptyFile(String name) {
-    runOnDiskLane(
-        () -> {
-          try (StorageFile file = environment.storage().open(name, Storage.AccessPattern.RANDOM)) {
-            file.sync();
-          }
-        });
-  }
-
-  private void deleteFile(String name) {
-    runOnDiskLane(() -> environment.storage().delete(name));
-  }
-
-  private void runOnDiskLane(Scheduler.Task task) {
-    environment.scheduler().execute(Scheduler.Lane.DISK, task, () -> {});
   }
 }
