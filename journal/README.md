@@ -35,6 +35,8 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Resolving a dispute by selecting a state](selecting-a-state.md)
 - [Recovering a replica's state and inputs](state-recovery.md)
 - [Snapshots of running state](snapshots.md)
+- [Incremental snapshots](incremental-snapshots.md)
+- [A recovery time](recovery-time.md)
 - [Migration and rehearsal without a second copy in the step](migration-and-rehearsal.md)
 - [Reconciling one group of fragments, in slices](incremental-reconciliation.md)
 - [Rehearsing thousands of unchanged consumers](screening-consumers.md)

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MigrationTest {
   private static final int LARGE_RECORD_COUNT = 20;
@@ -139,6 +140,23 @@ class MigrationTest {
             .isEqualTo(
                 LongBuffer.wrap(LongStream.generate(() -> 11).limit(LARGE_RECORD_COUNT).toArray()));
       }
+    }
+  }
+
+  @Test
+  @ExpectedToFail("Bug 63: the switch waits for the large records that the last step has written")
+  void switchConvertsNoneOfTheLargeRecordsThatEveryStepWrites() {
+    AtomicInteger conversionCount = new AtomicInteger();
+    Instance writer = createLargeWriter(LARGE_RECORD_COUNT);
+    try (State large = createState(writer);
+        Migration migration = createLargeSuccessor(conversionCount).startMigration(large)) {
+      migration.advance(Long.MAX_VALUE);
+      runStep(writer, large, 0, createValue(1));
+      conversionCount.set(0);
+
+      migration.finish().close();
+
+      assertThat(conversionCount).hasValue(0);
     }
   }
 
