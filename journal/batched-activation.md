@@ -22,7 +22,8 @@ The rate has no limit because the batch grows with it. A change that is committe
 - Only changes with the same groups, in the same order, share an attempt. So one epoch has one deciding group, and a no-go can name an attempt by its epoch and tick.
 - A request may be outdated, so a go skips the listed epochs that already have a tick.
 - Ticks carry the highest epoch. The lower ones run no tick, and workers learn their activation from the group's epoch stream, which lists them.
-  Copies of that stream are compared, so it has only the epochs of the activation in force, which every member knows whatever it has discarded. A worker that misses a whole activation, four ticks or more, learns it from the managers.
+  Copies of that stream are compared, so the list is part of the replicated state, and has the last four activations. At first it had only the one in force. Workers that restarted
+  during a stream of changes then stood still until a manager returned, which `ChangeStreamTest.restartedWorkersLearnTheActivationsWithoutManagers` shows.
 - Gateways report every epoch that their assignment does not show as applied. A cut stays before the lowest, and one log entry applies a batch.
 
 ## A group that switches alone

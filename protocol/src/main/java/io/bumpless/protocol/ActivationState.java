@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param newest the last epoch with a go, whose activation tick may be ahead
  * @param openAttempt the attempt that the group has joined without knowing its outcome
  * @param noGoCount attempts that have failed since the last go
- * @param earlierEpochs those that have activated together with {@code previous} or {@code newest},
- *     and so run no tick
+ * @param earlierEpochs the others of the last few activations. Only the highest epoch of an
+ *     activation runs any tick
  */
 public record ActivationState(
     Epoch previous,

@@ -6,18 +6,22 @@ import io.bumpless.manager.maintenance.Resolution;
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
+import io.bumpless.model.NodeRole;
 import io.bumpless.model.SubstationSpec;
 import io.bumpless.protocol.api.ChangeRequest;
 import io.bumpless.protocol.api.ChangeState;
 import io.bumpless.protocol.api.ChangeStatus;
 import io.bumpless.protocol.api.ClusterStatus;
 import io.bumpless.protocol.api.ComponentStatus;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Twenty edits a second in one connected grid leave time for everything else that managers do. */
 class ChangeStreamTest {
@@ -63,6 +67,34 @@ class ChangeStreamTest {
                 change.state() == ChangeState.APPLIED
                     && change.finishedUs() - change.submittedUs() < 1_000_000);
     testbed.checkDeadlines(_ -> true);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 50, 100, 150})
+  void committedEditsActivateWithoutManagers(int offsetMs) {
+    fixture.simulation.runFor(Duration.ofMillis(offsetMs));
+
+    fixture.crashNodes(NodeRole.MANAGER);
+    fixture.runSeconds(3);
+
+    testbed.checkDeadlines(_ -> true);
+  }
+
+  /** The workers' stored assignments lack the ticks of several activations. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 50, 100, 150})
+  void restartedWorkersLearnTheActivationsWithoutManagers(int offsetMs) {
+    fixture.simulation.runFor(Duration.ofMillis(offsetMs));
+    fixture.crashNodes(NodeRole.MANAGER);
+    fixture.crashNodes(NodeRole.WORKER);
+    fixture.runSeconds(1);
+
+    testbed.getNames(NodeRole.WORKER).forEach(name -> fixture.simulation.getNode(name).start());
+    fixture.runSeconds(8);
+    long recoveredTick = testbed.getCurrentTick();
+    fixture.runSeconds(3);
+
+    testbed.checkDeadlines(cycle -> cycle.tick() > recoveredTick);
   }
 
   @Test

@@ -7,21 +7,20 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The stream by which an input group tells workers its epoch. Each tick's value is that epoch's
- * activation tick, and the numbers of all epochs that have activated then.
+ * The stream by which an input group tells workers its epoch. Each tick's value has the number and
+ * the activation tick of that epoch, and of some before it.
  */
 public final class ActivationFrames {
+  private static final int EPOCH_BYTES = 2 * Long.BYTES;
+
   private ActivationFrames() {}
 
-  /**
-   * Makes {@code target} the frame of {@code tick}. {@code epochs} share one activation tick, and
-   * the last of them runs {@code tick}.
-   */
+  /** Makes {@code target} the frame of {@code tick}, which the last of {@code epochs} runs. */
   public static void writeEpochs(long tick, List<Epoch> epochs, Frame target) {
-    byte[] bytes = new byte[Long.BYTES * (1 + epochs.size())];
-    Bytes.putLong(bytes, 0, epochs.getLast().activationTick());
+    byte[] bytes = new byte[EPOCH_BYTES * epochs.size()];
     for (int index = 0; index < epochs.size(); index++) {
-      Bytes.putLong(bytes, Long.BYTES * (1 + index), epochs.get(index).number());
+      Bytes.putLong(bytes, EPOCH_BYTES * index, epochs.get(index).number());
+      Bytes.putLong(bytes, EPOCH_BYTES * index + Long.BYTES, epochs.get(index).activationTick());
     }
     Value value = new Value();
     value.wrap(ValueKind.PRESENT, bytes, 0, bytes.length);
@@ -37,21 +36,23 @@ public final class ActivationFrames {
     Value value = new Value();
     subscription.readFrame(subscription.getEndTick() - 1, frame);
     frame.readValue(0, value);
-    int epochCount = value.length() / Long.BYTES - 1;
-    long activationTick = epochCount > 0 ? readLong(value, 0) : 0;
-    if (activationTick <= 0
-        || activationTick > frame.tick
-        || readLong(value, epochCount) != frame.epoch) {
-      return List.of();
+    List<Epoch> epochs = new ArrayList<>();
+    Epoch previous = new Epoch(-1, 0);
+    for (int index = 0; index < value.length() / EPOCH_BYTES; index++) {
+      int offset = value.offset() + EPOCH_BYTES * index;
+      Epoch epoch =
+          new Epoch(
+              Bytes.getLong(value.array(), offset),
+              Bytes.getLong(value.array(), offset + Long.BYTES));
+      if (epoch.number() <= previous.number()
+          || epoch.activationTick() < previous.activationTick()) {
+        return List.of();
+      }
+      epochs.add(epoch);
+      previous = epoch;
     }
-    List<Epoch> epochs = new ArrayList<>(epochCount);
-    for (int index = 1; index <= epochCount; index++) {
-      epochs.add(new Epoch(readLong(value, index), activationTick));
-    }
-    return epochs;
-  }
-
-  private static long readLong(Value value, int index) {
-    return Bytes.getLong(value.array(), value.offset() + Long.BYTES * index);
+    return previous.number() == frame.epoch && previous.activationTick() <= frame.tick
+        ? epochs
+        : List.of();
   }
 }

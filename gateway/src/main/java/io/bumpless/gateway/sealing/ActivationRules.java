@@ -19,7 +19,25 @@ final class ActivationRules {
   /** The go is sealed at least this many ticks early, so that the other groups seal it in time. */
   static final int DECISION_LEAD_TICKS = 2;
 
+  /**
+   * A worker's assignment can lack the ticks of this many activations when all managers fail: two
+   * that they have not distributed yet, and two that follow.
+   */
+  private static final int RECENT_ACTIVATION_COUNT = 4;
+
   private ActivationRules() {}
+
+  /** Returns a view of those of the ascending {@code epochs} that a worker may not know yet. */
+  static List<Epoch> selectRecentEpochs(List<Epoch> epochs) {
+    int activationCount = 0;
+    for (int index = epochs.size() - 1; index > 0; index--) {
+      if (epochs.get(index - 1).activationTick() < epochs.get(index).activationTick()
+          && ++activationCount == RECENT_ACTIVATION_COUNT) {
+        return epochs.subList(index, epochs.size());
+      }
+    }
+    return epochs;
+  }
 
   /** Returns the last tick in which the deciding group can seal a go for {@code epoch}. */
   static long getDecisionTick(Epoch epoch) {
@@ -60,8 +78,8 @@ final class ActivationRules {
     if (!outcome.isGo()) {
       return state.withAttempt(null, state.noGoCount() + 1);
     }
-    List<Epoch> earlierEpochs = new ArrayList<>(state.earlierEpochs());
-    earlierEpochs.removeIf(epoch -> epoch.activationTick() < state.newest().activationTick());
+    List<Epoch> earlierEpochs = new ArrayList<>(selectRecentEpochs(state.listEpochsAfter(-1)));
+    earlierEpochs.remove(state.newest());
     for (long number : requireNonNull(state.openAttempt()).earlierEpochs()) {
       if (number > state.newest().number()) {
         earlierEpochs.add(new Epoch(number, outcome.epoch().activationTick()));

@@ -47,7 +47,7 @@ final class DecidedLog {
    */
   private final NavigableMap<Long, ActivationState> states = new TreeMap<>();
 
-  /** The epochs with a go, ascending, from those of the activation in force at the first tick. */
+  /** The epochs with a go, ascending, from the recent ones of the first tick. */
   private final List<Epoch> epochs = new ArrayList<>();
 
   private final GroupConfigurations configurations;
@@ -134,14 +134,12 @@ final class DecidedLog {
 
   /** Returns the epoch of {@code tick}, by the records decided so far. Number 0 means none. */
   Epoch getEpochAt(long tick) {
-    return epochs.get(Math.max(0, findEpochIndex(tick)));
+    return epochs.get(findEpochIndex(tick));
   }
 
-  /** Returns a view of the epochs that have activated together with that of {@code tick}. */
+  /** Returns a view of the recent epochs, up to that of {@code tick}. Every member has the same. */
   List<Epoch> listEpochsAt(long tick) {
-    long activationTick = getEpochAt(tick).activationTick();
-    return epochs.subList(
-        findEpochIndex(activationTick - 1) + 1, findEpochIndex(activationTick) + 1);
+    return ActivationRules.selectRecentEpochs(epochs.subList(0, findEpochIndex(tick) + 1));
   }
 
   /** Returns the epochs with a go whose number is above {@code epochNumber}, ascending. */
@@ -248,7 +246,7 @@ final class DecidedLog {
     states.put(firstTick, requireNonNull(states.floorEntry(firstTick)).getValue());
     states.headMap(firstTick).clear();
     configurations.discardBefore(firstTick);
-    epochs.subList(0, findEpochIndex(getEpochAt(firstTick).activationTick() - 1) + 1).clear();
+    epochs.subList(0, epochs.indexOf(listEpochsAt(firstTick).getFirst())).clear();
     loadedRecords.keySet().removeIf(loadedTick -> loadedTick < firstTick);
     loadedBytes = loadedRecords.values().stream().mapToLong(RecordIndex::estimateBytes).sum();
     return Math.min(logBase(), records.findOldestPosition());
@@ -322,10 +320,10 @@ final class DecidedLog {
     epochs.addAll(state.listEpochsAfter(-1));
   }
 
-  /** Returns the index of the last epoch that has activated by {@code tick}, or -1. */
+  /** Returns the index of the last epoch that has activated by {@code tick}, or else 0. */
   private int findEpochIndex(long tick) {
     int index = epochs.size() - 1;
-    while (index >= 0 && epochs.get(index).activationTick() > tick) {
+    while (index > 0 && epochs.get(index).activationTick() > tick) {
       index--;
     }
     return index;

@@ -11,6 +11,8 @@ import io.bumpless.runtime.simulation.SimulatedNode;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -87,6 +89,23 @@ class ActivationTest {
 
     assertThat(state.listEpochsAfter(0))
         .containsExactly(new Epoch(1, 105), second, new Epoch(4, 110), fifth);
+  }
+
+  /** A member that restarts before the newest tick must list the same four as its peers. */
+  @Test
+  void stateKeepsFourActivationsBeforeTheNewest() {
+    ActivationState state =
+        replayRecords(
+            LongStream.rangeClosed(1, 7)
+                .mapToObj(number -> new Epoch(number, 10 * number))
+                .flatMap(
+                    epoch ->
+                        Stream.of(
+                            createAttempt(epoch.activationTick() - 4, epoch),
+                            createGo(epoch.activationTick() - 2, epoch)))
+                .toArray(SealRecord[]::new));
+
+    assertThat(state.listEpochsAfter(0)).map(Epoch::number).containsExactly(3L, 4L, 5L, 6L, 7L);
   }
 
   @Test
