@@ -106,6 +106,8 @@ A copy of all the old entries and their state machine in the migration package w
 - The fragments of a region were planned from each component's cut. A selected cut is ahead of the region's, so a version that had started in between was planned as its predecessor, and never stepped. 19 of 100 seeds with a defective version stalled.
 - A replica that returned during a dispute kept a state from before the cut, whose inputs had expired. The candidates then waited for their timeout of 10 s.
 - F followed from the highest position of any replica. In seed 2354 a flipped bit put one of them 2,000 ticks ahead, and the dispute lasted 34 s. Positions far beyond the sealed tick no longer count.
+- In seed 30263, one wrong worker stopped a region for 14 s (bug 553). A subscription reported a tie if it had made no progress since the previous check, which also holds for one that was idle, as before an activation.
+  A check then only had to fall between the second copy and the third. A tie must now be seen at two checks.
 
 The audit record first announced a lost state when the consumers stopped. A script that restarted the only consumer at that line lost 38 delivered ticks, which the recording had kept by then.
 That line and the problem `component_failed` now follow the selection, and an earlier line says to keep those workers running. A restart before the selection still loses the ticks, as one before the recording did.

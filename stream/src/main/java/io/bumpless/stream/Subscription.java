@@ -51,6 +51,11 @@ public final class Subscription {
 
   private boolean isStalled;
   private long stalledCheckCount;
+  private long tiedTickAtLastCheck = Long.MAX_VALUE;
+
+  /** A tie that has lasted for two checks. A shorter one may only lack its third copy. */
+  private long disputedTick = Long.MAX_VALUE;
+
   private boolean isClosed;
   private boolean isReported = true;
 
@@ -252,6 +257,9 @@ public final class Subscription {
 
   void checkTimeouts(long nowNs, boolean isRenewalDue) {
     isStalled = getEndTick() == endTickAtLastCheck;
+    long tiedTick = voter.findDisputedTick();
+    disputedTick = tiedTick == tiedTickAtLastCheck ? tiedTick : Long.MAX_VALUE;
+    tiedTickAtLastCheck = tiedTick;
     // A renewal may wait until the next check if the window lasts for twice that time.
     boolean mayDeferRenewal =
         window.getEndTick() - getEndTick() > 2 * Math.max(0, getEndTick() - endTickAtLastCheck);
@@ -294,12 +302,10 @@ public final class Subscription {
     if (!isReported) {
       return;
     }
-    long disputedTick =
-        Math.min(
-            divergences.pollDifferingTick(nowNs),
-            isStalled ? voter.findDisputedTick() : Long.MAX_VALUE);
-    if (disputedTick != Long.MAX_VALUE) {
-      report.disputes().add(new StreamReport.Position(streamIds[0], disputedTick));
+    long reportedTick =
+        Math.min(divergences.pollDifferingTick(nowNs), isStalled ? disputedTick : Long.MAX_VALUE);
+    if (reportedTick != Long.MAX_VALUE) {
+      report.disputes().add(new StreamReport.Position(streamIds[0], reportedTick));
     }
     for (Publisher publisher : publishers) {
       // One faulty worker must not get publishers replaced that it does not depend on.

@@ -160,8 +160,9 @@ class StreamHubTest {
         .containsExactly(new StreamReport.Position(STREAM_ID, FIRST_TICK + 5));
   }
 
-  @Test
-  void newSubscriptionWaitsAWholeCheckIntervalForTheThirdCopy() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void newOrIdleSubscriptionWaitsAWholeCheckIntervalForTheThirdCopy(int idleSeconds) {
     startNodes(2);
     crashNodes("c");
     // The receiver of a prepared revision starts without a first tick.
@@ -174,6 +175,7 @@ class StreamHubTest {
               role.subscriptions.add(
                   role.hub.subscribe(STREAM_ID, Subscription.Start.NEWEST, () -> {}));
             });
+    simulation.runFor(Duration.ofSeconds(idleSeconds));
 
     publishTicks(1, "a");
     simulation.runFor(Duration.ofMillis(200));
