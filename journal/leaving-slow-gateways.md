@@ -14,3 +14,15 @@ and a member is left only if each later member that stays has as many as any oth
 
 **No warm fourth host.** It would replace the copy of the history, which took 2 to 4 s in these runs, by a third more traffic for every group, on the machines with the fewest packets to spare. It would also cover only one of the three zones.
 It remains the remedy for a group with days of history, which leaves a gateway only after tens of minutes. It was not built.
+
+## How many gateways
+
+The connected graph at full size in the simulator, with 492 gateways and workers that all stall: `--stall-scale 1 --message-cpu-us 60 --step-time-factor 0.8 --warm-up-seconds 20 --seconds 30`. One late tick costs about 280 cycles.
+
+| gateways | missed of 240,000, by seed | p99, ms |
+| --- | --- | --- |
+| 12 | 333, 330, 375, 0 | 74.8, 69.4, 79.3, 71.3 |
+| 24 | 1, 0, 488, 211 | 69.1, 66.3, 75.2, 72.9 |
+
+With 96 workers that never stall, and gateways at scale 1.5, neither 18 nor 24 gateways gained over 12. So the simulator shows a small gain at most. It lacks what real gateways suffer from: five groups cost a machine 0.6 of its two cores,
+and [a full machine is throttled](one-core-workers.md#the-priority-was-the-wrong-guess). `plan` advises eight gateways a zone, so that four can be left without giving the others more than five groups each.

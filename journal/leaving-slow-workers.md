@@ -102,6 +102,27 @@ in 2 of 3 cases with 423 busy workers and 3 of 9 with 300. The fallback reschedu
 
 The simulated stalls are milder than real ones: at scale 1 and the default costs, the simulator missed no cycle of Larkmoor, where 499 machines missed 0.7% with the same code.
 
+## Moving less
+
+At [full size](full-size-with-relocation.md), 534 workers were left in three minutes, some for 0.5 ms. Rules were then replayed on the steal time that 480 real workers had recorded each second, on contended and on quieter hosts.
+The risk is the sum over each fragment's pairs of replicas of the product of their squared steal shares, against no relocation.
+
+| margin over the median | contended: risk; moves a minute | quieter |
+| --- | --- | --- |
+| 0.39 ms, as before | 0.085; 175 | 0.17; 61 |
+| The same, ranking spares by their last minute too | 0.100; 156 | 0.14; 60 |
+| 0.78 ms | 0.123; 107 | 0.23; 23 |
+| 1.56 ms | 0.228; 42 | 0.50; 3 |
+| **1.56 ms, or 0.39 ms if another replica is slow too** | 0.118; 88 | 0.29; 11 |
+
+The last row had the longer memory too. That gains nothing, so returning to a worker within 30 s is no mistake, and was not forbidden. The product judges the other replica by its own delay, not against the median,
+because none masks the others where all stall. Under such stalls the simulator therefore still makes 160 moves instead of 191.
+
+**Relocations commute with changes.** An entry was void after any other, and none started while a change was queued, so a stream of changes prevented them all. It now compares only the hostings that it replaces, and avoids the workers of a change's moves.
+
+**A slow target is replaced, or not waited for.** A move of 2 GiB took 85 s behind a pinned worker with 62% steal time. A change now commits once the other two targets are ready, if the third has under half of the state; the old hosts run until it has the rest.
+A target that is not pinned is relocated like any slow worker, and needs no time to justify its copy.
+
 ## Without idle workers
 
 Many light regions are spread over all workers, so none is idle. A slow worker's replicas then join a busy worker. Rebalancing would undo that at once unless the worker has the slow flag, so only such workers are left this way.

@@ -104,4 +104,4 @@ A process with one core now uses nice values. Four runs of 40 s with three swaps
 | Swaps, s | 0.9 to 1.2 | 0.9 to 1.4 |
 
 The latencies differ less than the runs do. The hops could not be compared, because in this network the workers that send between steps have two cores.
-At full size the spins are gone, but [swaps in a connected graph miss more](full-size-with-relocation.md#what-stands-in-the-way).
+At full size the spins were gone, but swaps in a connected graph missed more. [Workers with one core](one-core-workers.md) has the cause of both.
