@@ -134,6 +134,7 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Where the time went at full size, in release 0.1.0](full-size-starting-point.md)
 - [Where the time goes at full size, with hedged frames and leaderless sealing](full-size-after-hedging.md)
 - [Where the time goes at full size, when work leaves slow machines](full-size-with-relocation.md)
+- [Where the time goes at full size, with spare gateways](full-size-with-spare-gateways.md)
 - [The first runs with fragments](first-runs-with-fragments.md)
 - [Fragments against `3faf640`](runs-against-the-release.md)
 - [What the bug fixes cost](cost-of-the-fixes.md)
