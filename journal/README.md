@@ -102,6 +102,7 @@ time; the [manual](../README.md#documentation) describes today's.
 - [JVM options and thread priorities of a node](node-jvm-options.md)
 - [The optimizing compiler in every role](trained-compiler.md)
 - [Which code the optimizing compiler takes](optimized-code.md)
+- [What a tick costs, by counts](cycle-counts.md)
 - [Slices and overload in the substation client](client-overload.md)
 - [Refusing the inputs that overload a gateway](load-shedding.md)
 - [Parallel tests](parallel-tests.md)

@@ -50,3 +50,20 @@ The worker's loop needs 86 to 113 µs per cycle there, and steps are a fifth of 
 
 A wrong guess was that `JobScheduler` prolongs lateness by pausing between slices of catching up. With 200 substations on two cores, four pauses of all workers for 0.3 s missed 5,173 cycles as it is, 4,916 without
 pauses in the last second of a backlog, and 4,692 with a constant share. That is one run each, and the four pauses of one run differed by more. Nothing was changed.
+
+## With fewer system calls
+
+After [the work on counts](cycle-counts.md), on two pinned cores of a busy machine, without steal. Each row is one run of the main job, with 560,000 cycles.
+
+| build | disk | missed | the move of 2 GiB | cycles/s per core |
+| --- | --- | --- | --- | --- |
+| Before | In memory | 32,617, in the move | | |
+| After | In memory | 0 | 18 s | 5,326 |
+| After, with the optimizing compiler forced on | In memory | 0 | | 5,208 |
+| After, at a load average of 120 on 32 cores | Shared | 320,553; a vote's sync took 85 ms | 85 s, with its wait in the queue | 4,375 |
+| After, at a load average of 55 | Shared | 6,185, all in the move | 58 s | 4,472 |
+
+So the job fits two cores only while they are fast, and leaves the move almost nothing.
+
+The first nine single faults still collapse: one run missed 316,725 cycles, and two did not finish in 300 s. The loops take about 1.45 cores, and the restart of a node takes 4 to 6 s of CPU time, of which compiling is 1 to 3 s and touching the heap 1 s.
+The bug stays open. A cheaper start would be the next step: without the replay of trained profiles, it took about 1 s less.

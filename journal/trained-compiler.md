@@ -71,7 +71,7 @@ On 499 machines the parallel collector's pauses were not simultaneous, so the re
 
 ## Open
 
-- Compilation has not ended after a minute. A shorter list of trained methods was not tried, nor C2 for the cycle path alone.
+- Compilation had not ended after a minute. [Since then](optimized-code.md), C2 takes little but the cycle path.
 - With each node pinned to one core, a real-time loop sometimes spun for a second, so [such a node now uses nice values](real-time-scheduling.md#one-core). The guess was that the loop calls a method whose code
   a preempted compiler thread is replacing. A program that has 1,500 methods replaced under a real-time caller did not show it.
 - Both tables above should be repeated on a quiet machine.
