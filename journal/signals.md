@@ -43,3 +43,9 @@ The value cannot be in the activation tick itself, because the managers learn th
 ## `reset_count`
 
 Networks of the releases reset a breaker by increasing a parameter, and a revert must not do that by accident. That rule named a component type in `model`. It is now with the managers' code for earlier formats, and still applies to every revert.
+
+## Time
+
+The least time at 20 Hz is the lead of 25 ms, half a period on average, the seal and one commit: about 55 ms, and 80 ms at worst. With 1,180 substations the median was 67 to 68 ms, and with 118 it was 68, so the size of the network does not matter.
+At 200 values a second the p99 rose to 118 to 131 ms, and the slowest of 4,767 took 214 ms, which exceeds the aim of 200 ms. The likely cause is a commit that outlasts the lead, which costs a retry; it was not traced.
+A lead that follows the measured commit time would be the next step. The host took up to 0%, 3% and 15% of the CPU time in the three runs.

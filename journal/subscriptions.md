@@ -30,3 +30,8 @@ gateways select the same output, and the client's rule for duplicates stays "dro
 
 A component that rarely has an output would look lost whenever a gateway joins between two of them. So each renewal is answered with an absent entry that covers the ticks since the last one.
 That entry is also how a client tells a quiet component from an unavailable one.
+
+## The budget
+
+At 1,180 substations, a historian of every breaker costs each of its two gateways 15 MB of the 16 MiB budget a second, and the cycles' p99 stayed at 14 to 16 ms. With three times as many components it rose to 20 to 35 ms, because
+each suspended feed subscribes again at the start of the next second. Spreading those restarts over the second should remove that. A subscription with `--every` still receives every frame at the gateway, and saves only the sending.

@@ -46,6 +46,8 @@ public final class SignalLog {
     }
   }
 
+  private record Retry(String id, long tick) {}
+
   private final Map<String, PendingValue> pendingById = new LinkedHashMap<>();
   private final Map<SignalOffer, String> idsByOffer = new HashMap<>();
   private final SignalAudit audit;
@@ -188,14 +190,21 @@ public final class SignalLog {
   }
 
   public void settleOffers(LogEntry.SettleSignals entry, DesiredState desired) {
+    // Hundreds of groups may miss one tick, and each digest takes a pass over all of them.
+    Map<Retry, Boolean> verdicts = new HashMap<>();
     for (LogEntry.SignalAnswer answer : entry.answers()) {
       PendingValue value = findValue(answer.offer());
       if (value != null) {
         PendingValue.Attempt attempt = value.findAttempt(answer.offer()).orElseThrow();
         idsByOffer.remove(answer.offer());
         long retryTick = Math.max(answer.retryTick(), answer.offer().tick() + 1);
+        boolean isRetried =
+            answer.outcome() == SignalOffer.Outcome.MISSED
+                && verdicts.computeIfAbsent(
+                    new Retry(value.status().submission().id(), retryTick),
+                    _ -> mayRetry(value, retryTick, desired));
         putValue(
-            answer.outcome() == SignalOffer.Outcome.MISSED && mayRetry(value, retryTick, desired)
+            isRetried
                 ? value.withRetry(attempt, retryTick)
                 : value.withOutcome(attempt, answer.outcome()));
       }
