@@ -37,7 +37,17 @@ Putting the load above the compiler was not tried, since a real-time loop [spins
 
 ## What it costs
 
-A swap of all 24,000 components, and the cut that retires the old revisions, missed no cycle in one run on 32 cores. An earlier run on fewer cores had missed 16,000 at about that cut; that was not reproduced.
+A swap of all 24,000 components, and the cut that retires the old revisions, missed no cycle in one run on 32 cores. An earlier run on fewer cores had missed 16,000 at about that cut. That was not reproduced, but
+the slowest cycle of each tick around a checkpoint showed a likely cause. The grid was connected, with 6,000 replicas and 50 states of 1 MiB on each of three workers. The figures are ms, at four checkpoints; other ticks took 14.
+
+| | the checkpoint's tick | the next tick |
+| --- | --- | --- |
+| Snapshots are taken at once | 34; 27; 21; 25 | 51; 57; 47; 45 |
+| `CheckpointTask` defers them | 18; 20; 13; 13 | 58; 56; 60; 49 |
+| The same, and a snapshot's log is not zeroed | 14; 14; 15; 16 | **13; 14; 15; 15** |
+
+So the deferral gains about 10 ms, and stays. The next tick was slow on all replicas at once, because the first write to each snapshotted state took a slab of 1 MiB from `calloc`, which zeroes memory that it reuses.
+No slice lasted 2 ms, so the event loop's log showed nothing, and garbage collection was the first suspect. The trace put the time in the steps. The last row ran on busy cores, and the others on six idle ones.
 
 Cuts now pass while a large state is being copied, which had two consequences.
 

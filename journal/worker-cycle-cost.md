@@ -26,7 +26,7 @@ a component's last step, however long ago that was.
 **Mistake.** The prefetch read a component with `getClass() == Component.class`. The compiler knows that no object has an interface as its class, and removed the read: 8% of the loop.
 
 **No gain shown.** `CheckpointTask` takes a checkpoint's snapshots while no live step is ready, because the profile has 2 µs per replica for them, at one tick for a whole region. In a connected grid of 660 substations on three
-workers, neither it nor the former code had a slow tick at the checkpoints. Their slowest cycles took 40.5 and 24.8 ms with it, and 33.3 and 59.0 ms without, at unrelated ticks. Remove it if a larger grid shows nothing either.
+workers, neither it nor the former code had a slow tick at the checkpoints. Their slowest cycles took 40.5 and 24.8 ms with it, and 33.3 and 59.0 ms without, at unrelated ticks. [A larger grid](recovery-time.md#what-it-costs) later showed a gain.
 
 ## Against the release
 

@@ -21,6 +21,8 @@ public final class NativeMemory {
 
   private static final MethodHandle CALLOC =
       link("calloc", FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG));
+  private static final MethodHandle MALLOC =
+      link("malloc", FunctionDescriptor.of(JAVA_LONG, JAVA_LONG));
   private static final MethodHandle FREE = link("free", FunctionDescriptor.ofVoid(JAVA_LONG));
 
   /** Linked on first use, because only large tables need them. */
@@ -35,11 +37,18 @@ public final class NativeMemory {
 
   /** Returns zeroed memory. The pages of a large segment cost nothing until their first use. */
   public static MemorySegment allocate(long sizeBytes) {
-    long address = callCalloc(sizeBytes);
-    if (address == 0) {
-      throw new OutOfMemoryError("cannot allocate " + sizeBytes + " bytes of off-heap memory");
+    return wrapAllocation(callCalloc(sizeBytes), sizeBytes);
+  }
+
+  /**
+   * Returns memory with any content. Zeroing a reused mebibyte would take most of a millisecond.
+   */
+  static MemorySegment allocateUninitialized(long sizeBytes) {
+    try {
+      return wrapAllocation((long) MALLOC.invokeExact(sizeBytes), sizeBytes);
+    } catch (Throwable e) {
+      throw toError(e);
     }
-    return MemorySegment.ofAddress(address).reinterpret(sizeBytes);
   }
 
   public static boolean canAllocate(long sizeBytes) {
@@ -80,6 +89,13 @@ public final class NativeMemory {
     } catch (Throwable e) {
       throw toError(e);
     }
+  }
+
+  private static MemorySegment wrapAllocation(long address, long sizeBytes) {
+    if (address == 0) {
+      throw new OutOfMemoryError("cannot allocate " + sizeBytes + " bytes of off-heap memory");
+    }
+    return MemorySegment.ofAddress(address).reinterpret(sizeBytes);
   }
 
   private static long callCalloc(long sizeBytes) {

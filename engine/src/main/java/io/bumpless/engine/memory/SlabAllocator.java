@@ -20,14 +20,14 @@ public final class SlabAllocator {
     slabShift = Math.min(MAX_SLAB_SHIFT, Long.SIZE - Long.numberOfLeadingZeros(maxTotalWords));
   }
 
-  /** Returns the position of {@code wordCount} new words. */
+  /** Returns the position of {@code wordCount} new words, which have any content. */
   public long allocate(int wordCount) {
     long endPosition = (long) slabCount << slabShift;
     if (nextPosition + wordCount > endPosition) {
       if (slabCount == slabs.length) {
         slabs = Arrays.copyOf(slabs, 2 * slabCount);
       }
-      slabs[slabCount] = NativeMemory.allocate((long) Long.BYTES << slabShift);
+      slabs[slabCount] = NativeMemory.allocateUninitialized((long) Long.BYTES << slabShift);
       slabCount++;
       nextPosition = Math.max(nextPosition, endPosition);
     }
