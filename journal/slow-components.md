@@ -42,9 +42,11 @@ Real processes on one machine, checked by an independent interpreter. One run ea
 | --- | --- | --- | --- | --- | --- |
 | 80 substations, a step of 250 ms every 2 s and one of 2 ms every 0.4 s, on the workers of protection. Three swaps with a fault each, and a move | 6 for all nodes | 0 of 136,000 | 0 of 7,862 | 3.6, 35 ms | 2.5 to 2.8 s |
 | The same, before the fix of the second copy | 1 per worker, 6 for the rest | 0 of 136,000 | 5 of 7,867 | 3.7, 48 ms | 1.8 to 3.4 s |
+| The same, before the fix of steps that catch up; 4% steal | 1 per worker, 6 for the rest | 0 of 136,000 | 21 of 7,867 | 5, 88 ms | 2.4 to 3.4 s |
 | 1,180 substations, 7,080 fast components, 30 steps of 250 ms every 5 s and 30 of 2 ms, on 12 workers. Swaps of three estimators, of 50 components upstream, and of three rates | 12 for all nodes | 0 of 1,062,000 | 0 of 60,536 | 12, 25 ms | 3.7, 6.2 and 3.5 s |
 
-The links include the fast ones. `plan` takes 1.8 s for the large network. Most of the time to apply is the rehearsal, which runs a step of 250 ms five times.
+The links include the fast ones. The late ones on one core all fall into a pause of a second worker, 17 s after the restart of the first, which was still catching up.
+A step of a fast component takes 576 to 686 ns without held inputs in the engine, and 624 to 693 ns with them (`StepBenchmark`, four alternating runs each), which is within the noise. `plan` takes 1.8 s for the large network. Most of the time to apply is the rehearsal, which runs a step of 250 ms five times.
 
 ## What failed
 
@@ -56,6 +58,7 @@ The links include the fast ones. `plan` takes 1.8 s for the large network. Most 
 - **A switch from slow to fast waited for the last long step**, which cost 140 cycles with a step of 7 s. The managers now ask for an activation tick between two steps.
 - **A late slow replica counted as the progress of its region**, so `status` showed 482 components without a quorum while no cycle was missed.
 - **One slow copy caused the next.** On one core, a restarted worker copied 64 MiB in 6.9 s, judged a second copy faster than three steps of 250 ms, and took 4.1 s for it. A second fault then cost an output.
+- **Steps that catch up came after all others**, in the order of arrival. A step of 2 ms then gained one period per step of 250 ms, and stayed late for as long as that one caught up. Only an overrun demotes now.
 - **Checking every slow consumer** made a swap upstream of 30 estimators take 6.2 s, because each worker stepped seven of them in turn. A change now spends at most half a second on them.
 - **A flipped bit in a sealed frame** made a held value shorter than its header, and the exception stopped the worker.
 

@@ -52,6 +52,21 @@ class SlowComponentTest {
   }
 
   @Test
+  void shortStepsCatchUpWhileALongOneRuns() {
+    applyNetwork(
+        createSlow("scada", 1, LONG_RATE, LONG_STEP_US, 0, 1, 2),
+        createSlow("agc", 1, new StepRate(8, 3, 2), 2_000, 0, 1, 2));
+    runUntilRelease(LONG_RATE);
+    runForSeconds(1);
+    testbed.simulation.getNode("worker-0").stallProcess(Duration.ofSeconds(1).toNanos());
+    runForSeconds(2);
+    testbed.simulation.getNode("worker-1").stallProcess(Duration.ofSeconds(1).toNanos());
+    runForSeconds(10);
+
+    checkNothingIsLate();
+  }
+
+  @Test
   void longStepSurvivesASwapAMoveAndTheLossOfEachReplica() {
     applyNetwork(createSlow("scada", 1, LONG_RATE, LONG_STEP_US, 0, 1, 2));
     runForSeconds(12);

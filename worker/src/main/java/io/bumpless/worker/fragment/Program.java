@@ -223,7 +223,8 @@ final class Program implements Runnable {
     if (states[step].migrateWrites()) {
       endNs = clock.getMonotonicNs();
     }
-    hasOverrun |= endNs - startNs > JobScheduler.getOverrunNs(wcetsNs[step]);
+    hasOverrun |=
+        (hasLongPeriod ? cpuNs : endNs - startNs) > JobScheduler.getOverrunNs(wcetsNs[step]);
     return endNs;
   }
 

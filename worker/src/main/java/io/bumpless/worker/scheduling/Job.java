@@ -18,6 +18,9 @@ public abstract class Job {
    */
   int probationTickCount;
 
+  /** Whether the last step of a slow component has overrun. */
+  boolean hasSlowStepOverrun;
+
   @Nullable Runnable onDetachedCompletion;
 
   /** Returns true while the job runs off the event loop. */

@@ -213,14 +213,20 @@ public final class JobScheduler {
     }
   }
 
+  /** A replica that catches up keeps its rank, or it would gain only one step per long step. */
   private void startSlowStep(Job job) {
     job.probationTickCount = 0;
     Runnable task = job.prepareSteps(Long.MAX_VALUE);
-    if (job.isLive()) {
-      long latencyUs = timing.getStartUs(job.getRate().latencyTicks()) + timing.inputWaitUs();
-      slowSteps.addLiveStep(1000 * latencyUs, task, () -> finishSteps(job));
+    Runnable onCompletion =
+        () -> {
+          job.hasSlowStepOverrun = job.hasOverrun();
+          finishSteps(job);
+        };
+    if (job.hasSlowStepOverrun) {
+      slowSteps.addOverdueStep(task, onCompletion);
     } else {
-      slowSteps.addOverdueStep(task, () -> finishSteps(job));
+      long latencyUs = timing.getStartUs(job.getRate().latencyTicks()) + timing.inputWaitUs();
+      slowSteps.addRankedStep(1000 * latencyUs, task, onCompletion);
     }
   }
 

@@ -47,12 +47,12 @@ final class SlowStepQueue {
   }
 
   /** Adds a step whose output is of use for {@code latencyNs}. */
-  void addLiveStep(long latencyNs, Runnable task, Runnable onCompletion) {
+  void addRankedStep(long latencyNs, Runnable task, Runnable onCompletion) {
     Step step = addStep(latencyNs, task, onCompletion);
     scheduler.schedule(latencyNs, () -> markOverdue(step));
   }
 
-  /** Adds a step of a replica that catches up. */
+  /** Adds a step that is expected to overrun. */
   void addOverdueStep(Runnable task, Runnable onCompletion) {
     addStep(OVERDUE, task, onCompletion);
   }
