@@ -48,7 +48,7 @@ The dense load had 16 cores, and the pinned one 8, at the same time. The other 8
 | | Release | 3,156; 2,672; 2,698 | 0; 0; 220 | 24; 41; 37 | 20; 31; 76 |
 | | New | 4,707; 4,675; 4,399 | 0; 0; 0 | 19; 25; 21 | 25; 18; 14 |
 
-**The targets are missed.** The dense load reaches 20% of the prototype instead of 30%: a cycle takes 36 µs in workers, 22 in gateways and 6 in managers. Without the swap, two single runs on a busy machine took 51 and 71 µs.
+**The targets are missed.** The dense load reaches 20% of the prototype instead of 30%: a cycle takes 36 µs in workers, 22 in gateways and 6 in managers. Without the swap, one pair of consecutive runs on 12 cores of a busy machine took 54 µs against the release's 85: workers 28 against 51, gateways 23 against 24, and managers 4 against 10. Two earlier runs of similar builds took 51 and 71 µs.
 The pinned load reaches 0.84 times the first version instead of 1.25. Its median tail inside changes equals that version's here, but its worst is higher, and that version has had 10 to 13 ms when it ran alone.
 
 ## What stands in the way
