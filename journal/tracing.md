@@ -78,6 +78,8 @@ A later build was profiled in that workload, on six reserved cores, for 24 s aft
 So the guess that half of the cost is on the event loop was wrong, at least for the recording itself. The profile cannot attribute the probe's 21 wake-ups a second, evicted cache lines or compilation, and the comparison with a build without tracing was not repeated.
 Reading the usage counters is 0.3% of all CPU time. In a run whose cores were overloaded, so that most cycles were late, following critical paths took 28% of the managers' CPU time.
 
+The same profile of the build of [the last runs at full size](full-size-with-spare-gateways.md) gave 2.2% and 0.9%, so the aim is still just missed in this workload. In those runs, whose steps do real work, the trace threads took 0.4% of all nodes' CPU time.
+
 What could reach the aim, none of it built:
 
 - A send that directly follows its fragment says nothing new, and sends are 40% of a worker's events. Storing each subscription's source once a second would replace them.
