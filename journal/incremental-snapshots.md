@@ -41,6 +41,7 @@ A flipped word that is then overwritten gives a digest that the disk cannot repr
 - In the first run, no cut had completed 32 s after the activation. Each slice of 1 MiB waited for the event loop twice, which steps occupied half of the time, and its own duration did not count towards the rate. Slices of 4 MiB and a credit of 50 ms gave 8.7 s.
 - Earlier runs had written 510 MiB/s without a miss, so the rate was raised from 64 MiB/s for each file to 256 MiB/s for each worker, without a limit after a copy. Two clusters on one disk then missed 1,105 and 1,200 cycles, at the same two instants,
   while their destinations wrote. The gateways' fsyncs presumably waited. The limit is now 128 MiB/s for everything.
+  One run of `hot-state` with it, on six cores and a disk that builds shared, missed one tick of 400 cycles while the destinations wrote, and its slowest cycles waited for fsyncs. So that limit is not yet shown to cost no cycle.
 
 ## Tests
 

@@ -27,6 +27,8 @@ are seconds from the start of the processes. An otherwise idle 32-core machine r
 | The same, and the disk's verification waits for the load | 6.4 | 13.3 | 22.9 |
 | The same, and the load has the baseline compiler's priority | 8.1 | 11.6 | 24.1 |
 
+On [495 machines](full-size-with-spare-gateways.md), one power loss took 14 s, of which 6.6 s loaded 2 GiB.
+
 The limit with enough cores is about 3 s for the JVMs, 3.5 s for the first touch of 2 GiB on these virtual machines, and 1 to 4 s of replay. Elections are not on the path, because
 gateways and workers start from their stored assignments.
 
