@@ -35,7 +35,40 @@ An attempt, the votes, the go and the outcome each need a seal record, so the le
 | 3 ticks for a group that switches alone | Four of four attempts ended in a no-go, which cost 200 ms more than the longer lead. A member announced the attempt again for the next tick, before the first was decided, and then could not announce the go for it |
 | 4 ticks: two steps, an input wait and 20 ms, then two ticks | Chosen. Sites that are 10 ms apart keep 5 ticks, and 120 Hz gets 7 |
 
-Three ticks need a decision tick that each attempt names, which changes the seal record and `activation.pml`.
+A group that switches alone now needs [only two](batched-activation.md#a-group-that-switches-alone). Several groups keep four:
+
+| way to three ticks | why it was not built |
+| --- | --- |
+| A go as late as T-1 | That tick is the only slack between a late go and a late cycle in every group of the scope |
+| Ask for the votes before the attempt is sealed | One step, an input wait and the allowance for a stall are still two ticks at 20 Hz. Members that announce different ticks would also cause no-gos |
+| Start the attempt before the commit | It hides only the commit, 25 ms on one machine, and an attempt would need a way to be withdrawn |
+
+## Preparation
+
+On 499 machines, the commit came about 0.4 s after nine tenths of the workers were prepared. The traces show two causes. Some third replica of an edited component was always slow, so each change waited the whole 200 ms for its rehearsal; that wait is now 50 ms.
+And a worker spent most of its rehearsals on the steps of unchanged consumers, which now [take one tick instead of four](screening-consumers.md#one-step-downstream). Neither gain has been isolated on separate machines.
+
+The second was measured with the network of `sites-large`, whose steps take real time, on 15 workers and 12 cores. Each run has eight swaps of one conditioner. The runs alternated, with at most 3% steal time, and missed no cycle.
+
+| median of a run, ms | four ticks | one tick |
+| --- | --- | --- |
+| From the last applied assignment until the last worker is prepared | 172; 156; 159 | 83; 74; 61 |
+| From the submission until the commit | 367; 309; 335 | 290; 282; 219 |
+
+With steps that take no time, as in `larkmoor`, a rehearsal's cost is the creation of its fork, and that change should gain little. A timeline of such a swap of 50 showed no wait for a timer, a tick or live inputs. In the 260 ms of the first
+swap's preparation, the six workers rehearsed for 150 ms of CPU time, and their compilers ran for about 1,700 ms. Only nine classes were first initialized then, so a rehearsal at start-up would move little of that. It was not built.
+
+## The first network
+
+`larkmoor`'s first network was once seen to take 45 to 53 s, against 20 s in `4210232e`. In equal conditions the two are level, so the machine's other load is the probable cause. Each pair ran back to back, `4210232e` first.
+
+| s: `4210232e`; now | first network | swap of 50 | one component |
+| --- | --- | --- | --- |
+| Six cores, before the changes above | 19.3; 19.3 | | |
+| Twelve cores, with up to 14% steal time | 17.1; 16.9 | 1.99; 0.65 | 1.03; 0.32 |
+| Twelve cores. Steal time reached 51% late in this pair | 13.6; 28.5 | 1.65; 1.50 | 0.84; 2.42 |
+
+The last run missed 10,551 of 40,000 cycles, and the other three on twelve cores none. The swap of 50 still misses its 0.4 s: 0.2 s pass until the workers have the assignment, 0.2 s until the commit, and 0.25 s after it.
 
 ## Swapping everything
 
