@@ -42,3 +42,33 @@ Only the last option was built.
 
 ## Measurements
 
+All nodes and the rig ran on one machine. Times are from submission until applied.
+
+**30 edits beside a migration**, one a second, with 2,000 substations and 12,001 components. The aim is no miss, and 1 s for each edit. The first edit has not reached that.
+
+| build; machine | missed of 2,000,000 | first edit | median | edits over 1 s |
+| --- | --- | --- | --- | --- |
+| First version; 12 cores, no steal | 0 | 1.40 s | 0.54 s | 5 |
+| Start-up cache trained on concurrent changes, and checks that follow the edits; the same | 0 | 1.09 s | 0.54 s | 1 |
+| That build; 32 cores whose host withheld about 30% of the CPU time that they asked for | 1,520 | 1.36 s | 0.82 s | 2 |
+| The same | 4,140 | 1.62 s | 0.76 s | 6 |
+| The same, with about 45% | 550,335 | 2.99 s | 1.08 s | 22 |
+
+An independent checker recomputed every command of the second run, and found no violation. The rig failed the last three runs; their verdicts were not kept.
+Of each edit's time, 0.32 to 0.39 s lie after the commit. The first also runs cold code, and pays for two layouts, its own and that of the deferral.
+On the slow host the deferral came 0.4 s late. It waits for the workers to report that they are loading, although the plan already shows the size of the state.
+
+**600 changes a minute** for 20 s, with 400 substations.
+
+| build; machine | missed | changes a minute | median; maximum |
+| --- | --- | --- | --- |
+| First version without the start-up cache; 6 cores, 2 to 6% steal | 0 | 400 | 10.6 s |
+| First version with it, under a profiler; no steal | 0 | 590 | 2.9 s; 3.9 s |
+| Final; the 32 cores above | 0 | All 200 in 20.4 s | 0.53 s; 1.8 s |
+
+A longer run on 12 cores kept up for 75 s, and was then stopped. It reported missed cycles twice, during 7 to 16% steal.
+
+**Planning** of one component among 24,000 takes about 34 ms of CPU time beside simulated nodes, and the profile is flat.
+
+**Starvation.** With 60 ms between the managers and the other nodes, and 20 changes a second, no node ever reported on the newest assignment. In the simulator no cut completed in 45 s.
+Changes now pause after 10 s without a round of current reports.
