@@ -52,7 +52,7 @@ All nodes and the rig ran on one machine. Times are from submission until applie
 | Start-up cache trained on concurrent changes, and checks that follow the edits; the same | 0 | 1.09 s | 0.54 s | 1 |
 | That build; 32 cores whose host withheld about 30% of the CPU time that they asked for | 1,520 | 1.36 s | 0.82 s | 2 |
 | The same | 4,140 | 1.62 s | 0.76 s | 6 |
-| The same, with about 45% | 550,335 | 2.99 s | 1.08 s | 22 |
+| The same, with about 45% | 550,335 | 2.99 s | 1.08 s | 21 |
 
 An independent checker recomputed every command of the second run, and found no violation. The rig failed the last three runs; their verdicts were not kept.
 Of each edit's time, 0.32 to 0.39 s lie after the commit. The first also runs cold code, and pays for two layouts, its own and that of the deferral.
