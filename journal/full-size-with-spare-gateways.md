@@ -195,3 +195,8 @@ In a further run without packet loss, every node lost power, 14 s after the move
 | 14 | All cycles are on time |
 
 The clients then exceeded the request limit of three gateways. At 6 s, six host lists had only one worker up, so the leader lowered their quorum to it, until the others voted 3 to 8 s later.
+
+## On one machine
+
+[Performance](../docs/performance.md#under-stalls-on-one-machine) has the runs under stalls, with two seeds instead of three. The load with a silent substation in each group, at 60 Hz, is admitted, but no run showed that it misses nothing.
+On six cores of a busy machine, one missed 418 of 102,600 cycles, with up to 16% steal time, and its slow cycles waited for the gateways. Two more had 9 to 40% steal time throughout, and missed 38 and 42%.
