@@ -43,6 +43,7 @@ Real processes on one machine, checked by an independent interpreter. One run ea
 | 80 substations, a step of 250 ms every 2 s and one of 2 ms every 0.4 s, on the workers of protection. Three swaps with a fault each, and a move | 6 for all nodes | 0 of 136,000 | 0 of 7,862 | 3.6, 35 ms | 2.5 to 2.8 s |
 | The same, before the fix of the second copy | 1 per worker, 6 for the rest | 0 of 136,000 | 5 of 7,867 | 3.7, 48 ms | 1.8 to 3.4 s |
 | The same, before the fix of steps that catch up; 4% steal | 1 per worker, 6 for the rest | 0 of 136,000 | 21 of 7,867 | 5, 88 ms | 2.4 to 3.4 s |
+| The same, with both fixes; 4% steal | 1 per worker, 6 for the rest | 0 of 136,000 | 5 of 7,863 | 3.9, 40 ms | 2.3 to 3.4 s |
 | 1,180 substations, 7,080 fast components, 30 steps of 250 ms every 5 s and 30 of 2 ms, on 12 workers. Swaps of three estimators, of 50 components upstream, and of three rates | 12 for all nodes | 0 of 1,062,000 | 0 of 60,536 | 12, 25 ms | 3.7, 6.2 and 3.5 s |
 
 The links include the fast ones. The late ones on one core all fall into a pause of a second worker, 17 s after the restart of the first, which was still catching up.
@@ -64,6 +65,7 @@ A step of a fast component takes 576 to 686 ns without held inputs in the engine
 
 ## Open
 
+- On one core, one output of the long step was late in each of three runs, at that second fault. The restarted worker needs 7 s for its copy beside the compilers, and then rehearses the next version while it catches up.
 - A rehearsal of a slow version runs on the lane that all rehearsals share, so other changes of those workers wait for it.
 - A step that runs beside a rehearsal or a copy on one core gets a larger weight than those, but no priority. The analysis allows 10% for that.
 - The region's cut waits for a running step, which lengthens the replay of its fast components after a total outage by up to the step's duration. The estimate of the recovery time omits that.
