@@ -69,3 +69,7 @@ A step of a fast component takes 576 to 686 ns without held inputs in the engine
 - A rehearsal of a slow version runs on the lane that all rehearsals share, so other changes of those workers wait for it.
 - A step that runs beside a rehearsal or a copy on one core gets a larger weight than those, but no priority. The analysis allows 10% for that.
 - The region's cut waits for a running step, which lengthens the replay of its fast components after a total outage by up to the step's duration. The estimate of the recovery time omits that.
+
+## A change of the rate waits before its commit
+
+It first waited for the running step after the commit. A model that tested it found that an unrelated revert then took 30.8 s instead of 0.5, behind a step with a `wcet_us` of 10 s (bug 554).

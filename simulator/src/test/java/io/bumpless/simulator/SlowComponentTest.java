@@ -235,6 +235,23 @@ class SlowComponentTest {
     checkNothingIsLate();
   }
 
+  /** Unlike a committed change, it can then be cancelled, or overtaken by a revert. */
+  @Test
+  void changeOfARateWaitsForTheRunningStepBeforeItsCommit() {
+    applyNetwork(createSlow("scada", 1, LONG_RATE, LONG_STEP_US, 0, 1, 2));
+    runUntilRelease(LONG_RATE);
+    runForSeconds(1);
+
+    testbed.operator.applyNetwork(
+        createNetwork(1, createSlow("scada", 1, SCADA_RATE, 1_000, 0, 1, 2)));
+
+    ChangeStatus change = testbed.operator.getActivations().getLast().status();
+    assertThat(change.committedUs() - change.submittedUs()).isGreaterThan(5_000_000);
+    assertThat(change.finishedUs() - change.committedUs()).isLessThan(2_500_000);
+    runForSeconds(5);
+    checkNothingIsLate();
+  }
+
   @Test
   void overrunningComponentCostsOnlyItsOwnOutputs() {
     applyNetwork(createSlow("scada", 1, SCADA_RATE, 1_000_000, 0, 1, 2));

@@ -6,7 +6,6 @@ import io.bumpless.manager.state.Transition;
 import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.GatewayAssignment.GroupPlan;
 import io.bumpless.protocol.GatewayCommand;
-import io.bumpless.protocol.GatewayReport;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -58,15 +57,9 @@ record ActivationBatch(List<Transition> transitions) {
   long findMinimumTick(Deployment deployment, Supplier<Observation> observations) {
     long minimumTick = deployment.getEpoch().activationTick() + 1;
     SlowStepGaps gaps = new SlowStepGaps(deployment, transitions);
-    if (gaps.isEmpty()) {
-      return minimumTick;
-    }
-    long sealedTick =
-        observations.get().getMembers(getDecidingGroup()).values().stream()
-            .mapToLong(GatewayReport.GroupStatus::sealedTick)
-            .max()
-            .orElse(0);
-    return Math.max(minimumTick, gaps.findGapTick(sealedTick));
+    return gaps.isEmpty()
+        ? minimumTick
+        : Math.max(minimumTick, gaps.findGapTick(observations.get(), getDecidingGroup()));
   }
 
   GatewayCommand.Activate createRequest(long minimumTick) {

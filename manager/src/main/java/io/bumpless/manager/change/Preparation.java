@@ -123,6 +123,14 @@ public final class Preparation {
         .anyMatch(failure -> failure.epoch() == running.revisions().getLast().epoch());
   }
 
+  /** Returns the running slow step that the commit waits for, with no timeout, if there is one. */
+  public Optional<String> findRunningSlowStep() {
+    var gaps = new SlowStepGaps(layout.getDesired().deployment(), List.of(transition));
+    return gaps.isEmpty()
+        ? Optional.empty()
+        : gaps.findCommitObstacle(observation, transition.groups().getFirst());
+  }
+
   /** Returns what prevents the commit, if anything. */
   public Optional<String> findUnmetPrecondition() {
     return scope

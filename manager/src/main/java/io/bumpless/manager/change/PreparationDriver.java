@@ -128,7 +128,8 @@ final class PreparationDriver extends ChangeDriver {
 
   private void finishPreparation(Transition transition, Preparation preparation) {
     Straggler straggler = preparation.findStraggler().orElse(null);
-    if (straggler != null && waitsFor(straggler, transition)) {
+    if ((straggler != null && waitsFor(straggler, transition))
+        || preparation.findRunningSlowStep().isPresent()) {
       return;
     }
     isReady = true;

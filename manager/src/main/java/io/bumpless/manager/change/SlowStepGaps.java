@@ -1,13 +1,17 @@
 package io.bumpless.manager.change;
 
+import io.bumpless.manager.cluster.Observation;
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.Deployment;
 import io.bumpless.manager.state.Transition;
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.StepRate;
 import io.bumpless.model.Timing;
+import io.bumpless.protocol.GatewayAssignment.GroupPlan;
+import io.bumpless.protocol.GatewayReport;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The ticks at which the slow components whose rate a change edits have no step running. The first
@@ -16,6 +20,9 @@ import java.util.List;
 final class SlowStepGaps {
   /** Covers the age of a gateway's status, and the lead that gateways give an activation. */
   private static final long LEAD_US = 750_000;
+
+  /** A committed change holds up its region's other changes, so it waits no longer for a gap. */
+  private static final long MAX_COMMITTED_WAIT_US = 1_000_000;
 
   /** A step shares its core, so it can last this many times as long as its CPU time. */
   private static final int SLOWDOWN_FACTOR = 3;
@@ -44,9 +51,20 @@ final class SlowStepGaps {
     return runningDefinitions.isEmpty();
   }
 
-  /** Returns the first such tick that an activation can reach after {@code sealedTick}, or 0. */
-  long findGapTick(long sealedTick) {
-    long tick = sealedTick + timing.countTicks(LEAD_US);
+  /** Returns why a commit now would have to wait for long, if it would. */
+  Optional<String> findCommitObstacle(Observation observation, GroupPlan group) {
+    long gapTick = findGapTick(observation, group);
+    return gapTick
+            > findReachableTick(observation, group) + timing.countTicks(MAX_COMMITTED_WAIT_US)
+        ? Optional.of(
+            "a step of %s may run until tick %d, and its new rate needs that step's state"
+                .formatted(runningDefinitions.getFirst().name(), gapTick))
+        : Optional.empty();
+  }
+
+  /** Returns the first such tick that an activation in {@code group} can reach, or 0. */
+  long findGapTick(Observation observation, GroupPlan group) {
+    long tick = findReachableTick(observation, group);
     for (int count = 0; count <= MAX_DELAY_COUNT; count++) {
       long previousTick = tick;
       for (ComponentDefinition definition : runningDefinitions) {
@@ -57,6 +75,14 @@ final class SlowStepGaps {
       }
     }
     return 0;
+  }
+
+  private long findReachableTick(Observation observation, GroupPlan group) {
+    return timing.countTicks(LEAD_US)
+        + observation.getMembers(group).values().stream()
+            .mapToLong(GatewayReport.GroupStatus::sealedTick)
+            .max()
+            .orElse(0);
   }
 
   /** Returns the tick by which the last step before {@code tick} has ended. */

@@ -62,6 +62,7 @@ final class ChangeViews {
             : preparation
                 .findUnmetPrecondition()
                 .or(() -> preparation.findStraggler().map(Straggler::reason))
+                .or(preparation::findRunningSlowStep)
                 .or(
                     () ->
                         state
