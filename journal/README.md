@@ -452,3 +452,4 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 450: a held command arrived after its bound](bug-450-held-commands-exceed-the-bound.md)
 - [Bug 480: the network history lost running versions](bug-480-history-loses-running-versions.md)
 - [Bug 500: a slow output is lost before it is due](bug-500-slow-output-lost-before-it-is-due.md)
+- [Bug 556: slow outputs are late after the faults have ended](bug-556-late-slow-outputs.md)

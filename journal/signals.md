@@ -40,6 +40,8 @@ It is a requirement in the log ("some applied value must be sealed from tick T o
 
 The value cannot be in the activation tick itself, because the managers learn that tick only about two ticks ahead.
 
+Seed 701008 left a new consumer without the value (bug 555). Its group had ended the first offer as unread, another group sealed a retry after the activation, and that counted as a refresh. Only a value whose first offer follows the activation counts now.
+
 ## `reset_count`
 
 Networks of the releases reset a breaker by increasing a parameter, and a revert must not do that by accident. That rule named a component type in `model`. It is now with the managers' code for earlier formats, and still applies to every revert.

@@ -5,7 +5,6 @@ import io.bumpless.manager.state.Deployment;
 import io.bumpless.manager.state.Transition;
 import io.bumpless.model.plan.NetworkDiff;
 import io.bumpless.protocol.api.SignalStatus;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -63,9 +62,8 @@ public final class CurrentValues {
         new Entry(status.submission(), status.originTick(), isApplied ? value.payload() : null),
         (known, added) -> added.originTick() > known.originTick() ? added : known);
     Long requiredTick = requiredTicksBySignal.get(value.getSignal());
-    if (isApplied
-        && requiredTick != null
-        && Collections.min(status.ticksByGroup().values()) >= requiredTick) {
+    // An earlier offer can have ended unread in a new consumer's group, while another was retried.
+    if (isApplied && requiredTick != null && value.firstTick() >= requiredTick) {
       requiredTicksBySignal.remove(value.getSignal());
     }
   }

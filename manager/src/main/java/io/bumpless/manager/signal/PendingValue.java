@@ -13,11 +13,17 @@ import java.util.TreeMap;
  * A sent value that some group may still seal. It has at most one unanswered offer per stream, so
  * no stream gets it twice.
  *
+ * @param firstTick that of the first offers
  * @param lastTick no offer is for a later tick
  * @param routeDigest the {@link SignalRoute#computeDigest} of the first offers
  */
 public record PendingValue(
-    SignalStatus status, byte[] payload, long lastTick, long routeDigest, List<Attempt> attempts) {
+    SignalStatus status,
+    byte[] payload,
+    long firstTick,
+    long lastTick,
+    long routeDigest,
+    List<Attempt> attempts) {
 
   /** An unanswered offer, and the count of earlier ones for its stream. */
   public record Attempt(SignalOffer offer, String groupName, int retryCount) {}
@@ -37,7 +43,7 @@ public record PendingValue(
     List<Attempt> remaining = new ArrayList<>(attempts);
     remaining.set(
         attempts.indexOf(attempt), new Attempt(offer, attempt.groupName, attempt.retryCount + 1));
-    return new PendingValue(status, payload, lastTick, routeDigest, remaining);
+    return new PendingValue(status, payload, firstTick, lastTick, routeDigest, remaining);
   }
 
   /** Ends {@code attempt}. Once none remains, the status is final. */
@@ -60,6 +66,7 @@ public record PendingValue(
         new SignalStatus(
             status.submission(), state, status.originTick(), ticksByGroup, missedGroups),
         payload,
+        firstTick,
         lastTick,
         routeDigest,
         remaining);

@@ -182,6 +182,7 @@ public final class SignalLog {
         new PendingValue(
             new SignalStatus(submission, state, originTick, new TreeMap<>(), List.of()),
             entry.payload(),
+            tick,
             tick + entry.timeoutTicks(),
             SignalRoute.computeDigest(routes),
             List.copyOf(attemptsByStream.values()));
