@@ -19,8 +19,11 @@ record CredentialFiles(
       throw new IOException("there is no credential at " + directory);
     }
     Path renewalFile = getRenewalFile(directory);
+    // Checked once, because a running node can add that file between the two reads.
     boolean isRenewed = Files.exists(renewalFile);
-    X509Certificate certificate = readCertificate(directory);
+    X509Certificate certificate =
+        PemFiles.readCertificate(
+            isRenewed ? renewalFile : directory.resolve(PemFiles.CERTIFICATE_FILE));
     X509Certificate authority =
         PemFiles.readCertificate(directory.resolve(PemFiles.AUTHORITY_FILE));
     PrivateKey key =
