@@ -7,8 +7,8 @@ import io.bumpless.engine.binding.TableOrigin;
 import io.bumpless.engine.binding.TablePlan;
 import io.bumpless.engine.loader.ClassScope;
 import io.bumpless.engine.state.Backoff;
-import io.bumpless.engine.state.ImageHeader;
 import io.bumpless.engine.state.RecordSource;
+import io.bumpless.engine.state.SnapshotHeader;
 import io.bumpless.engine.state.StoredTable;
 import java.util.Arrays;
 import java.util.List;
@@ -39,7 +39,7 @@ final class InitialStateBuilder extends StateBuilder {
         List<TableOrigin> origins = plan.getOrigins();
         long[] recordCounts = new long[origins.size()];
         Arrays.setAll(recordCounts, i -> origins.get(i).getRecordCount(0));
-        allocateTables(new ImageHeader(instance.getLayout(), recordCounts, Backoff.NONE, 0));
+        allocateTables(new SnapshotHeader(instance.getLayout(), recordCounts, Backoff.NONE, 0));
       }
       long startBytes = getCompletedBytes();
       while (!isComplete() && getCompletedBytes() - startBytes < maxBytes) {

@@ -1,23 +1,23 @@
 package io.bumpless.engine;
 
 import io.bumpless.engine.memory.SequentialFill;
-import io.bumpless.engine.state.ImageHeader;
+import io.bumpless.engine.state.SnapshotHeader;
 import io.bumpless.engine.state.StoredTable;
 import java.lang.foreign.MemorySegment;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
-/** Fills a new state from an image that arrives in parts of any size. */
+/** Fills a new state from a snapshot that arrives in parts of any size. */
 final class RestoredStateBuilder extends StateBuilder {
   private static final int MAX_COPY_BYTES = 64 << 10;
 
-  private byte[] header = new byte[ImageHeader.PREFIX_BYTES];
+  private byte[] header = new byte[SnapshotHeader.PREFIX_BYTES];
   private int nextTableIndex;
   private SequentialFill tableFill = new SequentialFill(MemorySegment.NULL);
 
-  RestoredStateBuilder(long imageBytes) {
-    super(imageBytes);
+  RestoredStateBuilder(long snapshotBytes) {
+    super(snapshotBytes);
   }
 
   @Override
@@ -33,7 +33,7 @@ final class RestoredStateBuilder extends StateBuilder {
         addCompletedBytes(isAllocated() ? writeRecords(bytes) : writeHeader(bytes));
       }
     } catch (IllegalArgumentException | IndexOutOfBoundsException | BufferUnderflowException e) {
-      throw new ComponentException("invalid state image: " + e.getMessage(), e);
+      throw new ComponentException("invalid state snapshot: " + e.getMessage(), e);
     } finally {
       dropReference();
     }
@@ -43,8 +43,8 @@ final class RestoredStateBuilder extends StateBuilder {
     int offset = (int) getCompletedBytes();
     int sizeBytes = Math.min(bytes.remaining(), header.length - offset);
     bytes.get(header, offset, sizeBytes);
-    if (offset + sizeBytes == ImageHeader.PREFIX_BYTES) {
-      int headerBytes = ImageHeader.decodeSize(header);
+    if (offset + sizeBytes == SnapshotHeader.PREFIX_BYTES) {
+      int headerBytes = SnapshotHeader.decodeSize(header);
       if (headerBytes > getTotalBytes()) {
         throw new IllegalArgumentException(
             "it is incomplete: the header size %d exceeds its %d bytes"
@@ -52,7 +52,7 @@ final class RestoredStateBuilder extends StateBuilder {
       }
       header = Arrays.copyOf(header, headerBytes);
     } else if (offset + sizeBytes == header.length) {
-      ImageHeader decoded = ImageHeader.decode(header);
+      SnapshotHeader decoded = SnapshotHeader.decode(header);
       long describedBytes = header.length + decoded.getBodyBytes();
       if (describedBytes != getTotalBytes()) {
         throw new IllegalArgumentException(

@@ -8,9 +8,9 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An exact image of a {@link State} as of its opening: an {@link ImageHeader}, then the records.
- * Equal states have equal images. Any thread may read it while steps go on. The files and transfers
- * that carry an image add the checksums of its records.
+ * The bytes of a {@link State} as of its opening: a {@link SnapshotHeader}, then the records. Equal
+ * states have equal bytes. Any thread may read it while steps go on. The files and transfers that
+ * carry a snapshot add the checksums of its records.
  */
 public final class Snapshot implements AutoCloseable {
   /** A copy cannot be interrupted by a safepoint, so it must be short. */
@@ -21,7 +21,7 @@ public final class Snapshot implements AutoCloseable {
 
   private final @Nullable FrozenTables tables;
 
-  /** The image offset of each frozen table, then the size of the image. */
+  /** The offset of each frozen table, then the size of the snapshot. */
   private final long[] offsets;
 
   private volatile boolean isClosed;
@@ -40,7 +40,7 @@ public final class Snapshot implements AutoCloseable {
     return offsets[offsets.length - 1];
   }
 
-  /** Returns the image header. The snapshot must have been opened with a policy. */
+  /** Returns the snapshot header. The snapshot must have been opened with a policy. */
   public byte[] getHeader() {
     Objects.requireNonNull(tables);
     return prefix;
@@ -57,7 +57,7 @@ public final class Snapshot implements AutoCloseable {
   }
 
   /**
-   * Copies the bytes at {@code offset} until {@code target} is full or the image ends.
+   * Copies the bytes at {@code offset} until {@code target} is full or the snapshot ends.
    *
    * @return the count of bytes, or -1 if the snapshot is closed
    */

@@ -3,7 +3,7 @@ package io.bumpless.engine;
 import io.bumpless.engine.memory.Words;
 import io.bumpless.engine.state.Backoff;
 import io.bumpless.engine.state.FrozenTables;
-import io.bumpless.engine.state.ImageHeader;
+import io.bumpless.engine.state.SnapshotHeader;
 import io.bumpless.engine.state.SnapshotPolicy;
 import io.bumpless.engine.state.TableSet;
 import io.bumpless.model.HeldValue;
@@ -35,9 +35,9 @@ public final class State implements AutoCloseable {
     this.backoff = backoff;
   }
 
-  /** Returns a builder that takes the {@code imageBytes} bytes of a {@link Snapshot}. */
-  public static StateBuilder restore(long imageBytes) {
-    return new RestoredStateBuilder(imageBytes);
+  /** Returns a builder that takes the {@code snapshotBytes} bytes of a {@link Snapshot}. */
+  public static StateBuilder restore(long snapshotBytes) {
+    return new RestoredStateBuilder(snapshotBytes);
   }
 
   public long getSizeBytes() {
@@ -84,7 +84,7 @@ public final class State implements AutoCloseable {
     this.heldValues = heldValues;
   }
 
-  /** Returns an image of the current content. Call it between steps. */
+  /** Returns a snapshot of the current content. Call it between steps. */
   public Snapshot openSnapshot() {
     return getSizeBytes() <= MAX_COPIED_BYTES
         ? new Snapshot(tables.appendRecords(encodeHeader()), null)
@@ -164,7 +164,7 @@ public final class State implements AutoCloseable {
   }
 
   private byte[] encodeHeader() {
-    return new ImageHeader(
+    return new SnapshotHeader(
             tables.getLayout(), tables.getRecordCounts(), backoff, historyHash, heldValues)
         .encode();
   }

@@ -3,7 +3,7 @@ package io.bumpless.engine;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.engine.memory.ReferenceCounted;
-import io.bumpless.engine.state.ImageHeader;
+import io.bumpless.engine.state.SnapshotHeader;
 import io.bumpless.engine.state.StoredTable;
 import io.bumpless.engine.state.TableLayout;
 import io.bumpless.engine.state.TableSet;
@@ -22,7 +22,7 @@ public abstract sealed class StateBuilder extends ReferenceCounted
   private final long totalBytes;
   private final List<StoredTable> tables = new ArrayList<>();
   private volatile long completedBytes;
-  private volatile @Nullable ImageHeader header;
+  private volatile @Nullable SnapshotHeader header;
 
   StateBuilder(long totalBytes) {
     this.totalBytes = totalBytes;
@@ -38,9 +38,9 @@ public abstract sealed class StateBuilder extends ReferenceCounted
   }
 
   /**
-   * Consumes {@code bytes} as the next part of the image of a restored state.
+   * Consumes {@code bytes} as the next part of the snapshot of a restored state.
    *
-   * @throws ComponentException if the image is invalid, or the memory is not available
+   * @throws ComponentException if the snapshot is invalid, or the memory is not available
    */
   public void write(ByteBuffer bytes) {
     throw new UnsupportedOperationException("an initial state is built by advance");
@@ -65,7 +65,7 @@ public abstract sealed class StateBuilder extends ReferenceCounted
           "the state is incomplete after " + completedBytes + " of " + totalBytes + " bytes");
     }
     addReference();
-    ImageHeader completeHeader = requireNonNull(header);
+    SnapshotHeader completeHeader = requireNonNull(header);
     TableSet tableSet = new TableSet(completeHeader.layout(), tables);
     tables.clear();
     close();
@@ -90,7 +90,7 @@ public abstract sealed class StateBuilder extends ReferenceCounted
     return header != null;
   }
 
-  final void allocateTables(ImageHeader header) {
+  final void allocateTables(SnapshotHeader header) {
     for (TableLayout table : header.layout().getTables()) {
       try {
         tables.add(StoredTable.allocate(table, header.recordCounts()[tables.size()]));

@@ -56,7 +56,7 @@ public final class WarmUp {
       migration.advance(Long.MAX_VALUE);
       running.step(state, 0, new Value[0], new Value());
       migration.finish().close();
-      StateImages.restoreState(StateImages.copyImage(state)).close();
+      StateCopies.restoreState(StateCopies.copyToBytes(state)).close();
     }
   }
 

@@ -89,9 +89,9 @@ class HeldValuesTest {
   void valueSurvivesASnapshotAndAMigration() {
     switchTo(SINK, defineProducer(8, 0, 1));
     runTicks(2);
-    byte[] image = StateImages.copyImage(interpreter.getState("sink"));
-    interpreter.replaceState("sink", StateImages.restoreState(image));
-    assertThat(StateImages.copyImage(interpreter.getState("sink"))).isEqualTo(image);
+    byte[] snapshot = StateCopies.copyToBytes(interpreter.getState("sink"));
+    interpreter.replaceState("sink", StateCopies.restoreState(snapshot));
+    assertThat(StateCopies.copyToBytes(interpreter.getState("sink"))).isEqualTo(snapshot);
     switchTo(
         define("sink", "2", List.of("sub"), List.of("slow"), "state_format=3"),
         defineProducer(8, 0, 1));

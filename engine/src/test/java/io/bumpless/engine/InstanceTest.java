@@ -175,10 +175,10 @@ class InstanceTest {
       for (int tick = 0; tick < 600; tick++) {
         assertThat(runStep(hanging, state, tick, createValue(1)).kind()).isEqualTo(FAILED);
         runStep(hanging.createSibling(), restored, tick, createValue(1));
-        byte[] image = StateImages.copyImage(restored);
-        assertThat(image).isEqualTo(StateImages.copyImage(state));
+        byte[] snapshot = StateCopies.copyToBytes(restored);
+        assertThat(snapshot).isEqualTo(StateCopies.copyToBytes(state));
         restored.close();
-        restored = StateImages.restoreState(image);
+        restored = StateCopies.restoreState(snapshot);
       }
       restored.close();
 

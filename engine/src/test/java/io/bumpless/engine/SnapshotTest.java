@@ -57,7 +57,7 @@ class SnapshotTest {
     try (State state = createState(instance)) {
       long tick = 0;
       for (int round = 0; round < 200; round++) {
-        byte[] expected = StateImages.copyImage(state);
+        byte[] expected = StateCopies.copyToBytes(state);
         try (Snapshot snapshot = state.openSnapshot()) {
           CompletableFuture<Void> started = new CompletableFuture<>();
           CompletableFuture<Void> reader =
@@ -135,17 +135,17 @@ class SnapshotTest {
   }
 
   @Test
-  void refusesInvalidImages() {
+  void refusesInvalidSnapshots() {
     try (State state = createState(loadProbe())) {
-      byte[] image = StateImages.copyImage(state);
+      byte[] bytes = StateCopies.copyToBytes(state);
 
-      assertRefused(replaceByte(image, 0, 0), "magic number");
+      assertRefused(replaceByte(bytes, 0, 0), "magic number");
       assertRefused(
-          replaceByte(image, 7, 9), "it has version 9, and this node reads versions 1 to 2");
-      assertRefused(replaceByte(image, 8, 1), "header size");
-      assertRefused(replaceByte(image, 48, 0), "checksum");
-      assertRefused(Arrays.copyOf(image, image.length - 1), "its header describes");
-      assertRefused(Arrays.copyOf(image, 20), "incomplete");
+          replaceByte(bytes, 7, 9), "it has version 9, and this node reads versions 1 to 2");
+      assertRefused(replaceByte(bytes, 8, 1), "header size");
+      assertRefused(replaceByte(bytes, 48, 0), "checksum");
+      assertRefused(Arrays.copyOf(bytes, bytes.length - 1), "its header describes");
+      assertRefused(Arrays.copyOf(bytes, 20), "incomplete");
     }
   }
 
@@ -153,7 +153,7 @@ class SnapshotTest {
   void keepsTheHistoryHash() {
     try (State state = createState(loadProbe())) {
       state.setHistoryHash(-7);
-      try (State copy = StateImages.copyState(state)) {
+      try (State copy = StateCopies.copyState(state)) {
         assertThat(copy.getHistoryHash()).isEqualTo(-7);
       }
     }
@@ -163,7 +163,7 @@ class SnapshotTest {
   void restoresStateWithoutTables() {
     Instance instance = loadProbe("state_bytes=0");
     try (State state = createState(instance);
-        State restored = StateImages.restoreState(StateImages.copyImage(state))) {
+        State restored = StateCopies.restoreState(StateCopies.copyToBytes(state))) {
       assertThat(runStep(instance, restored, 1, createValue(1)).kind())
           .isEqualTo(ValueKind.PRESENT);
     }
@@ -188,14 +188,14 @@ class SnapshotTest {
     }
   }
 
-  private static byte[] replaceByte(byte[] image, int offset, int value) {
-    byte[] changed = image.clone();
+  private static byte[] replaceByte(byte[] bytes, int offset, int value) {
+    byte[] changed = bytes.clone();
     changed[offset] = (byte) value;
     return changed;
   }
 
-  private static void assertRefused(byte[] image, String cause) {
-    assertThatThrownBy(() -> StateImages.restoreState(image))
+  private static void assertRefused(byte[] bytes, String cause) {
+    assertThatThrownBy(() -> StateCopies.restoreState(bytes))
         .isInstanceOf(ComponentException.class)
         .hasMessageContaining(cause);
   }

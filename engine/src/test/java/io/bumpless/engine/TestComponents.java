@@ -121,8 +121,9 @@ final class TestComponents {
 
   /** Returns the records of all tables. */
   static byte[] copyRecords(State state) {
-    byte[] image = StateImages.copyImage(state);
-    return Arrays.copyOfRange(image, image.length - (int) state.getSizeBytes(), image.length);
+    byte[] snapshot = StateCopies.copyToBytes(state);
+    return Arrays.copyOfRange(
+        snapshot, snapshot.length - (int) state.getSizeBytes(), snapshot.length);
   }
 
   static ByteBuffer wrap(byte[] bytes) {

@@ -56,7 +56,7 @@ final class HistoryRetention {
     Callable<Storage.Space> readSpace = environment.storage()::getSpace;
     Consumer<Storage.Space> applyLimits = this::applyLimits;
     scheduler.scheduleRepeating(
-        INTERVAL_NS, () -> scheduler.submit(Scheduler.Lane.DISK, readSpace, applyLimits));
+        INTERVAL_NS, () -> scheduler.submit(Scheduler.Executor.DISK, readSpace, applyLimits));
   }
 
   HistoryStatus getStatus() {

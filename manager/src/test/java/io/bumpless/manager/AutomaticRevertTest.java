@@ -289,7 +289,7 @@ class AutomaticRevertTest {
             .findRestorePoint("addition-revert-1")
             .orElseThrow();
     assertThat(point.isRequired()).isTrue();
-    assertThat(point.imagesByComponent()).containsOnlyKeys("filter-2", "control-2");
+    assertThat(point.snapshotsByComponent()).containsOnlyKeys("filter-2", "control-2");
   }
 
   @Test

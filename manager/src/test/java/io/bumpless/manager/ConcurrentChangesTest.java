@@ -87,7 +87,7 @@ class ConcurrentChangesTest {
                 .savedStates()
                 .findRestorePoint("first")
                 .orElseThrow()
-                .imagesByComponent())
+                .snapshotsByComponent())
         .containsOnlyKeys("filter-0");
   }
 

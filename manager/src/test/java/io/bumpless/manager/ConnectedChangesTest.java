@@ -61,9 +61,9 @@ class ConnectedChangesTest {
                 .savedStates()
                 .findRestorePoint("slow")
                 .orElseThrow()
-                .imagesByComponent()
+                .snapshotsByComponent()
                 .values())
-        .extracting(image -> image.id().tick())
+        .extracting(snapshot -> snapshot.id().tick())
         .containsExactly(slow.epoch());
   }
 

@@ -199,12 +199,12 @@ class CutTest {
   }
 
   @Test
-  void keepsFormerHostsAsArchivesUntilTheNextCut() {
+  void keepsFormerHostsAsSnapshotReplicasUntilTheNextCut() {
     cluster.takeCheckpoint();
     cluster.network.getComponent("filter-0").nodes = List.of("worker-2", "worker-3");
     cluster.applyChange("move");
     cluster.runSeconds(2);
-    assertThat(cluster.getComponent("filter-0").hosting().archives())
+    assertThat(cluster.getComponent("filter-0").hosting().snapshotReplicas())
         .containsOnly("worker-0", "worker-1");
 
     cluster.takeCheckpoint();

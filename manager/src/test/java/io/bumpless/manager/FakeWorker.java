@@ -225,11 +225,11 @@ final class FakeWorker implements Role {
   private Stream<WorkerReport.Checkpoint> listSavedStates() {
     return Stream.ofNullable(assignment)
         .flatMap(stored -> stored.savedStates().stream())
-        .map(WorkerAssignment.StoredImage::selector)
+        .map(WorkerAssignment.SavedStatePlan::selector)
         .map(
-            image ->
+            snapshot ->
                 new WorkerReport.Checkpoint(
-                    image.minTick(), new int[] {image.streamId()}, new int[1]));
+                    snapshot.minTick(), new int[] {snapshot.streamId()}, new int[1]));
   }
 
   Stream<WorkerAssignment.RegionPlan> listRegions() {

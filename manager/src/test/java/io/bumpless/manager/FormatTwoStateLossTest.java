@@ -72,7 +72,7 @@ class FormatTwoStateLossTest {
   void replayedCutDiscardsOnlyTheRestorePointOfALostState(boolean isLost) {
     replaceFilter("second");
     ClusterState replayed = new ClusterState(cluster.log.readState());
-    logMaintenance(replayed, List.of(), List.of(getImage(replayed, "second").withDigest(null)));
+    logMaintenance(replayed, List.of(), List.of(getSnapshot(replayed, "second").withDigest(null)));
     logResolution(replayed, createTrust(failure, isLost), "", 0);
     var cut =
         new LogEntry.Cut(
@@ -85,7 +85,7 @@ class FormatTwoStateLossTest {
 
     logMaintenance(replayed, List.of(cut), List.of());
 
-    assertThat(getImage(replayed, "second").isDiscarded()).isEqualTo(isLost);
+    assertThat(getSnapshot(replayed, "second").isDiscarded()).isEqualTo(isLost);
   }
 
   @ParameterizedTest
@@ -103,7 +103,7 @@ class FormatTwoStateLossTest {
     ClusterState migrated = new ClusterState(migrateSnapshot(stored));
 
     // The version that "third" has replaced ran during either loss.
-    assertThat(changeIds.stream().filter(id -> getImage(migrated, id).isDiscarded()))
+    assertThat(changeIds.stream().filter(id -> getSnapshot(migrated, id).isDiscarded()))
         .containsExactlyElementsOf(changeIds.subList(changeIds.indexOf(changeId), 2));
   }
 
@@ -120,7 +120,7 @@ class FormatTwoStateLossTest {
 
     ClusterState migrated = new ClusterState(migrateSnapshot(stored));
 
-    assertThat(changeIds.stream().filter(id -> getImage(migrated, id).isDiscarded()))
+    assertThat(changeIds.stream().filter(id -> getSnapshot(migrated, id).isDiscarded()))
         .containsExactly("second");
   }
 
@@ -134,7 +134,7 @@ class FormatTwoStateLossTest {
         LOSS_LINE,
         stored.getChanges().find("second").result().finishedUs() + 1);
 
-    assertThat(getImage(new ClusterState(migrateSnapshot(stored)), "second").isDiscarded())
+    assertThat(getSnapshot(new ClusterState(migrateSnapshot(stored)), "second").isDiscarded())
         .isTrue();
   }
 
@@ -143,21 +143,21 @@ class FormatTwoStateLossTest {
     cluster.applyChange(changeId);
   }
 
-  private static SavedStates.Image getImage(ClusterState source, String changeId) {
+  private static SavedStates.Snapshot getSnapshot(ClusterState source, String changeId) {
     return source
         .getDesired()
         .savedStates()
         .findRestorePoint(changeId)
         .orElseThrow()
-        .imagesByComponent()
+        .snapshotsByComponent()
         .get("filter-0");
   }
 
   private static void logMaintenance(
-      ClusterState target, List<LogEntry.Cut> cuts, List<SavedStates.Image> images) {
+      ClusterState target, List<LogEntry.Cut> cuts, List<SavedStates.Snapshot> snapshots) {
     long version = target.getDesired().version();
     FormatTwoEntries.applyEntry(
-        target, version + 1, new LogEntry.Maintain(version, Map.of(), cuts, images));
+        target, version + 1, new LogEntry.Maintain(version, Map.of(), cuts, snapshots));
   }
 
   private static ClusterState.Snapshot migrateSnapshot(ClusterState source) {

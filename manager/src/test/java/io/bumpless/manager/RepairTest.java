@@ -218,7 +218,7 @@ class RepairTest {
   }
 
   @Test
-  void archivesASingleReplicaInAnotherZone() {
+  void givesASingleReplicaASnapshotReplicaInAnotherZone() {
     cluster.network.addComponent("single", "sub-0");
     cluster.network.getComponent("single").replicas = 1;
     cluster.network.getComponent("single").nodes = List.of("worker-2");
@@ -226,7 +226,8 @@ class RepairTest {
     cluster.applyChange("add");
     cluster.runSeconds(2);
 
-    assertThat(cluster.getComponent("single").hosting().archives()).containsExactly("worker-3");
+    assertThat(cluster.getComponent("single").hosting().snapshotReplicas())
+        .containsExactly("worker-3");
   }
 
   private StopVerdict checkSafeToStop(String node) {

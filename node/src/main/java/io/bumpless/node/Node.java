@@ -127,7 +127,7 @@ public final class Node implements Closeable {
         ADDRESS_SAVE_INTERVAL.toNanos(),
         () ->
             scheduler.execute(
-                Scheduler.Lane.DISK, () -> file.saveAddresses(currentCluster), () -> {}));
+                Scheduler.Executor.DISK, () -> file.saveAddresses(currentCluster), () -> {}));
   }
 
   private void updateCluster(Cluster cluster) {

@@ -41,7 +41,7 @@ final class RenewalExchange {
   private final Environment environment;
   private final ClusterFileStore store;
 
-  /** Confined to {@link Scheduler.Lane#DISK}. */
+  /** Confined to {@link Scheduler.Executor#DISK}. */
   private final CredentialRenewal renewal;
 
   private final Map<String, Request> requestsByNode = new ConcurrentHashMap<>();
@@ -60,7 +60,7 @@ final class RenewalExchange {
         REQUEST_INTERVAL.toNanos(),
         () ->
             scheduler.submit(
-                Scheduler.Lane.DISK,
+                Scheduler.Executor.DISK,
                 () -> renewal.createRequestIfDue(Instant.now()),
                 this::sendRequest));
   }
@@ -78,7 +78,7 @@ final class RenewalExchange {
       case RenewalMessage.Certificate(String text) ->
           environment
               .scheduler()
-              .execute(Scheduler.Lane.DISK, () -> adoptCertificate(text), () -> {});
+              .execute(Scheduler.Executor.DISK, () -> adoptCertificate(text), () -> {});
     }
     return true;
   }

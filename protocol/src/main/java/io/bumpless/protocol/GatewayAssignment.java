@@ -59,7 +59,7 @@ public record GatewayAssignment(
    * @param cutTick the last complete cut, or 0; no worker needs this tick or an earlier one again
    * @param revisions ascending, from the one in force at the cut; one per epoch whose scope has the
    *     group
-   * @param founderIncarnations those of the members' processes that ran before the group was
+   * @param initialMemberIncarnations those of the members' processes that ran before the group was
    *     planned, and so cannot have lost a vote in it
    * @param initialGateways the members at {@code firstTick}
    * @param targetMembership the members that the group has, or is to change to
@@ -71,7 +71,7 @@ public record GatewayAssignment(
       long firstTick,
       long cutTick,
       List<GroupRevision> revisions,
-      @Since(3) List<Long> founderIncarnations,
+      @Since(3) List<Long> initialMemberIncarnations,
       @Since(4) List<String> initialGateways,
       @Since(4) Membership targetMembership) {
     /** The members of a group, unless fewer gateways are available. */
@@ -92,7 +92,7 @@ public record GatewayAssignment(
         long firstTick,
         long cutTick,
         List<GroupRevision> revisions,
-        List<Long> founderIncarnations) {
+        List<Long> initialMemberIncarnations) {
       this(
           groupId,
           name,
@@ -100,7 +100,7 @@ public record GatewayAssignment(
           firstTick,
           cutTick,
           revisions,
-          founderIncarnations,
+          initialMemberIncarnations,
           gateways,
           new Membership(0, gateways));
     }
@@ -128,7 +128,7 @@ public record GatewayAssignment(
           firstTick,
           cutTick,
           revisions,
-          founderIncarnations,
+          initialMemberIncarnations,
           initialGateways,
           target);
     }
@@ -142,7 +142,7 @@ public record GatewayAssignment(
           firstTick,
           newCutTick,
           newRevisions,
-          founderIncarnations,
+          initialMemberIncarnations,
           initialGateways,
           targetMembership);
     }

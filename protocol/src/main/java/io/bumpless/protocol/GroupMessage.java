@@ -39,7 +39,7 @@ public sealed interface GroupMessage {
    * @param wallClockUs its wall clock, which is ahead of {@code unixUs} after an unconfirmed step
    * @param isBacklogged whether the group's commands are far behind at the sender
    * @param stalledStreamIds the input streams of the substations whose own commands are
-   * @param punctualStreamIds while it is backlogged, those of the substations that lack no overdue
+   * @param onTimeStreamIds while it is backlogged, those of the substations that lack no overdue
    *     command
    * @param disconnectedStreamIds those of the substations that it has not heard for a while
    * @param peerTimings one for each other member, if the sender is a member
@@ -51,7 +51,7 @@ public sealed interface GroupMessage {
       long wallClockUs,
       boolean isBacklogged,
       List<Integer> stalledStreamIds,
-      List<Integer> punctualStreamIds,
+      List<Integer> onTimeStreamIds,
       List<Integer> disconnectedStreamIds,
       List<PeerTiming> peerTimings)
       implements GroupMessage {}

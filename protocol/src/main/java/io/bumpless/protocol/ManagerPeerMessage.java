@@ -31,11 +31,11 @@ public sealed interface ManagerPeerMessage extends Message {
     }
   }
 
-  /** Asks for the {@link ImageChunk} at {@code offset}. */
-  record FetchImage(long requestId, int offset) implements ManagerPeerMessage {}
+  /** Asks for the {@link RaftStateChunk} at {@code offset}. */
+  record FetchRaftState(long requestId, int offset) implements ManagerPeerMessage {}
 
   /** Part of the sender's snapshot and log, as captured once for {@code requestId}. */
-  record ImageChunk(long requestId, int totalBytes, int offset, byte[] bytes)
+  record RaftStateChunk(long requestId, int totalBytes, int offset, byte[] bytes)
       implements ManagerPeerMessage {}
 
   /** Tells the leader which managers the sender cannot reach. */

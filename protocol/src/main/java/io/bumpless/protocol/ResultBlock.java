@@ -8,8 +8,8 @@ import java.util.stream.LongStream;
  *
  * @param endTick the tick after the last one
  * @param ticks per tick, one byte for each delayed link (1 if absent), then one packed {@link
- *     io.bumpless.protocol.substation.CycleRecord} for each substation; empty in a vacant block. A
- *     single element holds for every tick of the block.
+ *     io.bumpless.protocol.substation.CycleRecord} for each substation; empty in an inactive block.
+ *     A single element holds for every tick of the block.
  */
 public record ResultBlock(
     int groupId,
@@ -22,23 +22,23 @@ public record ResultBlock(
     List<byte[]> ticks) {
 
   /** Returns a block for ticks before a group's first revision, or after its removal. */
-  public static ResultBlock createVacant(int groupId, long firstTick, long endTick) {
+  public static ResultBlock createInactive(int groupId, long firstTick, long endTick) {
     return new ResultBlock(groupId, firstTick, endTick, 0, 0, List.of(), List.of(), List.of());
   }
 
   /** Returns true if the group has neither substations nor delayed links at these ticks. */
-  public boolean isVacant() {
+  public boolean isInactive() {
     return substations.isEmpty() && delayedLinks.isEmpty();
   }
 
   /** Returns the packed results of {@code tick}, which the block must contain. */
   public byte[] getResults(long tick) {
-    return isVacant() ? new byte[0] : ticks.get(ticks.size() == 1 ? 0 : (int) (tick - firstTick));
+    return isInactive() ? new byte[0] : ticks.get(ticks.size() == 1 ? 0 : (int) (tick - firstTick));
   }
 
   /** Returns this block with one element of {@code ticks} per tick, as clients expect it. */
   public ResultBlock expandTicks() {
-    return isVacant()
+    return isInactive()
         ? this
         : new ResultBlock(
             groupId,

@@ -3,9 +3,9 @@ package io.bumpless.protocol;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Identifies a saved state: an image that workers keep apart from the snapshots of cuts. It is
- * stored and transferred as the snapshot of a stream that no component has, so {@code streamId} is
- * never positive.
+ * Identifies a saved state: a snapshot that workers keep apart from those of cuts. It is stored and
+ * transferred as the snapshot of a stream that no component has, so {@code streamId} is never
+ * positive.
  */
 public record SavedStateId(int streamId, long tick) {
   private static final int IMPORT_STREAM_ID = 0;
@@ -17,12 +17,12 @@ public record SavedStateId(int streamId, long tick) {
     return new SavedStateId(IMPORT_STREAM_ID, logIndex);
   }
 
-  /** Identifies the first image of an import that has parts. */
+  /** Identifies the first snapshot of an import that has parts. */
   public static SavedStateId ofFirstPart(long logIndex) {
     return new SavedStateId(FIRST_PART_STREAM_ID, logIndex);
   }
 
-  /** Identifies the image at {@code index} of the import that starts with this one. */
+  /** Identifies the snapshot at {@code index} of the import that starts with this one. */
   public SavedStateId selectPart(int index) {
     return new SavedStateId(streamId - index, tick);
   }

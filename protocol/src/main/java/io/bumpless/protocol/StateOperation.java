@@ -20,10 +20,10 @@ public sealed interface StateOperation {
   record CloseExport(long exportId) implements StateOperation {}
 
   /**
-   * Appends the part at {@code offset} to an import. Only the first has {@code imageSizes}. The
+   * Appends the part at {@code offset} to an import. Only the first has {@code snapshotSizes}. The
    * last is answered after an fsync.
    */
-  record WriteImport(SavedStateId id, long[] imageSizes, long crc32c, long offset, byte[] bytes)
+  record WriteImport(SavedStateId id, long[] snapshotSizes, long crc32c, long offset, byte[] bytes)
       implements StateOperation {}
 
   /** Asks for the snapshots from which a replay could start. */

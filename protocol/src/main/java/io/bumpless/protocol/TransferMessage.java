@@ -6,8 +6,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Between workers: the transfer of state images. The destination chooses {@code transferId} and
- * pulls the data, so a source keeps no queue for it.
+ * Between workers: the transfer of snapshots. The destination chooses {@code transferId} and pulls
+ * the data, so a source keeps no queue for it.
  */
 public sealed interface TransferMessage extends WorkerPeerMessage {
   long transferId();
@@ -30,9 +30,9 @@ public sealed interface TransferMessage extends WorkerPeerMessage {
   }
 
   /** A component's state after {@code tick}. */
-  record Image(int streamId, long tick, long sizeBytes) {
-    public static final Comparator<Image> NEWEST_FIRST =
-        Comparator.comparingLong(Image::tick).reversed().thenComparingInt(Image::streamId);
+  record Snapshot(int streamId, long tick, long sizeBytes) {
+    public static final Comparator<Snapshot> NEWEST_FIRST =
+        Comparator.comparingLong(Snapshot::tick).reversed().thenComparingInt(Snapshot::streamId);
   }
 
   /** Asks for the {@link Position} of running replicas whose route has {@code generation}. */
@@ -56,14 +56,15 @@ public sealed interface TransferMessage extends WorkerPeerMessage {
   record KeepOpen(long transferId, int firstBlock, boolean needsDigests) implements Request {}
 
   /**
-   * The images of a transfer. Their blocks are numbered consecutively.
+   * The snapshots of a transfer. Their blocks are numbered consecutively.
    *
-   * @param images empty until running replicas have reached the tick
-   * @param digests one for each image; empty until they are computed
+   * @param snapshots empty until running replicas have reached the tick
+   * @param digests one for each snapshot; empty until they are computed
    */
-  record Opened(long transferId, List<Image> images, List<Integer> digests) implements Reply {}
+  record Opened(long transferId, List<Snapshot> snapshots, List<Integer> digests)
+      implements Reply {}
 
-  /** Answers an {@link OpenLive} whose images must wait for the step of a slow component. */
+  /** Answers an {@link OpenLive} whose snapshots must wait for the step of a slow component. */
   @Since(4)
   record Stepping(long transferId) implements Reply {}
 
@@ -76,20 +77,20 @@ public sealed interface TransferMessage extends WorkerPeerMessage {
    */
   record Chunk(long transferId, int firstBlock, byte[] bytes) implements Reply {}
 
-  /** The sender cannot supply the images. */
+  /** The sender cannot supply the snapshots. */
   record Refused(long transferId) implements Reply {}
 
-  /** Frees the images of a finished or cancelled transfer. */
+  /** Frees the snapshots of a finished or cancelled transfer. */
   record Close(long transferId) implements Request {}
 
   /** Asks for the {@link ArchivePage} that follows {@code cursor}, or for the first one. */
-  record ListArchive(long transferId, @Nullable Image cursor) implements Request {}
+  record ListArchive(long transferId, @Nullable Snapshot cursor) implements Request {}
 
-  /** Archived snapshots, in the order of {@link Image#NEWEST_FIRST}. */
-  record ArchivePage(long transferId, List<Image> images, boolean isLast) implements Reply {}
+  /** Archived snapshots, in the order of {@link Snapshot#NEWEST_FIRST}. */
+  record ArchivePage(long transferId, List<Snapshot> snapshots, boolean isLast) implements Reply {}
 
-  /** Asks for those of {@code images} that the receiver has archived. */
-  record OpenArchived(long transferId, List<Image> images) implements Request {}
+  /** Asks for those of {@code snapshots} that the receiver has archived. */
+  record OpenArchived(long transferId, List<Snapshot> snapshots) implements Request {}
 
   /**
    * Asks the receiver to copy the archived snapshots of its components that only the sender has.

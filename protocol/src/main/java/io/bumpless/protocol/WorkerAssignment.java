@@ -22,9 +22,9 @@ public record WorkerAssignment(
     List<Epoch> epochs,
     List<RegionPlan> regions,
     List<StreamRoute> routes,
-    List<StoredImage> savedStates) {
+    List<SavedStatePlan> savedStates) {
   /** A snapshot or saved state that each of {@code holders} keeps on disk. */
-  public record StoredImage(TransferMessage.Selector selector, List<String> holders) {}
+  public record SavedStatePlan(TransferMessage.Selector selector, List<String> holders) {}
 
   /**
    * The part of one region that a worker runs or stores.
@@ -57,14 +57,15 @@ public record WorkerAssignment(
    *
    * @param streamId identifies the component and its output stream
    * @param hosts the workers that run a replica
-   * @param archives other workers that store its snapshots: former hosts that hold the last
+   * @param snapshotReplicas other workers that store its snapshots: former hosts that hold the last
    *     complete cut, and the second machine of a component with one replica
-   * @param archiveSource the only applied host, whose every snapshot the archives copy; else null
+   * @param snapshotSource the only applied host, from which {@code snapshotReplicas} copy every
+   *     snapshot; else null
    * @param isExported true if a gateway or another fragment reads its output
    * @param revisions ascending by epoch, from the one in force at the cut
    * @param cutTick the last complete cut, or 0
-   * @param baseImage the state from which a replay starts: that of the cut, or the saved state with
-   *     which a younger component begins; null for the initial state
+   * @param baseSnapshot the state from which a replay starts: that of the cut, or the saved state
+   *     with which a younger component begins; null for the initial state
    * @param restartGeneration rises when a resolution invalidates everything that was computed since
    *     the cut
    * @param halt set while a dispute affects the component
@@ -72,32 +73,33 @@ public record WorkerAssignment(
   public record ComponentPlan(
       int streamId,
       List<String> hosts,
-      List<String> archives,
-      @Nullable String archiveSource,
+      List<String> snapshotReplicas,
+      @Nullable String snapshotSource,
       boolean isExported,
       List<Revision> revisions,
       long cutTick,
-      TransferMessage.@Nullable Selector baseImage,
+      TransferMessage.@Nullable Selector baseSnapshot,
       List<ForcedFailure> failures,
       long restartGeneration,
       @Nullable Halt halt) {
-    public ComponentPlan withCut(long newCutTick, TransferMessage.@Nullable Selector newBaseImage) {
+    public ComponentPlan withCut(
+        long newCutTick, TransferMessage.@Nullable Selector newBaseSnapshot) {
       return new ComponentPlan(
           streamId,
           hosts,
-          archives,
-          archiveSource,
+          snapshotReplicas,
+          snapshotSource,
           isExported,
           revisions,
           newCutTick,
-          newBaseImage,
+          newBaseSnapshot,
           failures,
           restartGeneration,
           halt);
     }
 
     public boolean startsFromSavedState() {
-      return baseImage != null && SavedStateId.isReserved(baseImage.streamId());
+      return baseSnapshot != null && SavedStateId.isReserved(baseSnapshot.streamId());
     }
 
     /** Returns the last tick that the replicas may step. */
@@ -105,9 +107,9 @@ public record WorkerAssignment(
       return halt == null ? Long.MAX_VALUE : halt.tick();
     }
 
-    /** Returns the hosts, then the archives. */
+    /** Returns the hosts, then the snapshot replicas. */
     public List<String> getHolders() {
-      return Stream.concat(hosts.stream(), archives.stream()).toList();
+      return Stream.concat(hosts.stream(), snapshotReplicas.stream()).toList();
     }
   }
 
@@ -170,13 +172,13 @@ public record WorkerAssignment(
    *     position. With a {@code candidateTick}, they first write a snapshot after {@code tick}
    * @param candidateTick the snapshot after this tick may be selected, so neither a restart nor a
    *     recomputation replaces it
-   * @param selectedImage every holder stores it
+   * @param selectedSnapshot every holder stores it
    */
   public record Halt(
       long tick,
       long firstReportedTick,
       long candidateTick,
-      TransferMessage.@Nullable Selector selectedImage) {
+      TransferMessage.@Nullable Selector selectedSnapshot) {
     /** Returns a halt that asks for nothing else. */
     public static Halt stopAfter(long tick) {
       return new Halt(tick, 0, 0, null);

@@ -10,8 +10,10 @@ import java.util.function.Consumer;
  */
 public interface Scheduler {
 
-  /** A thread beside the event loop. Tasks of one lane run one at a time, in submission order. */
-  enum Lane {
+  /**
+   * A thread beside the event loop. Tasks of one executor run one at a time, in submission order.
+   */
+  enum Executor {
     /** Writes and fsyncs that a cycle waits for. */
     LOG,
     /** Short work that a change or recovery waits for: decoding plans, small files. */
@@ -31,7 +33,7 @@ public interface Scheduler {
     TRACE,
     /**
      * Component code that has exceeded its time, at the lowest priority. Unlike those of other
-     * lanes, a bounded number of its tasks run concurrently.
+     * executors, a bounded number of its tasks run concurrently.
      */
     OVERRUN
   }
@@ -63,10 +65,10 @@ public interface Scheduler {
   }
 
   /**
-   * Runs {@code task} on {@code lane}, then passes its result to {@code onCompletion}. If the task
-   * throws, as after a failed fsync or on a full disk, the node stops with that cause.
+   * Runs {@code task} on {@code executor}, then passes its result to {@code onCompletion}. If the
+   * task throws, as after a failed fsync or on a full disk, the node stops with that cause.
    */
-  <T> void submit(Lane lane, Callable<T> task, Consumer<T> onCompletion);
+  <T> void submit(Executor executor, Callable<T> task, Consumer<T> onCompletion);
 
   /**
    * Runs {@code task} inline and returns, unless it uses more than {@code cpuLimitNs} of thread CPU
@@ -85,17 +87,17 @@ public interface Scheduler {
 
   /**
    * Like {@link #execute}, but {@code task} starts at once on a thread of its own, which comes
-   * after the event loop and before the lanes of background work.
+   * after the event loop and before the executors of background work.
    */
   default Preemptible startPreemptible(Runnable task, Runnable onCompletion) {
-    execute(Lane.OVERRUN, task::run, onCompletion);
+    execute(Executor.OVERRUN, task::run, onCompletion);
     return _ -> {};
   }
 
   /** Like {@link #submit}, for a task without a result. */
-  default void execute(Lane lane, Task task, Runnable onCompletion) {
+  default void execute(Executor executor, Task task, Runnable onCompletion) {
     submit(
-        lane,
+        executor,
         () -> {
           task.run();
           return onCompletion;

@@ -5,7 +5,7 @@ import java.util.List;
 
 /**
  * A node's data directory: a flat set of named files. Calls block, so roles make them in {@link
- * Role#start} or on a {@link Scheduler.Lane}. A crash may lose or tear whatever was not synced.
+ * Role#start} or on a {@link Scheduler.Executor}. A crash may lose or tear whatever was not synced.
  */
 public interface Storage {
 

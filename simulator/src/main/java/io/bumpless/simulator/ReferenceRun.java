@@ -1,8 +1,8 @@
 package io.bumpless.simulator;
 
 import io.bumpless.engine.Interpreter;
-import io.bumpless.engine.StateImages;
-import io.bumpless.engine.state.ImageHeader;
+import io.bumpless.engine.StateCopies;
+import io.bumpless.engine.state.SnapshotHeader;
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
@@ -70,11 +70,11 @@ final class ReferenceRun implements AutoCloseable {
   void adoptSelection(SelectionMonitor.Selection selection, long tick) {
     ComponentDefinition definition = selection.definition();
     if (!selection.isLost()) {
-      checkDeterminedWords(definition.name(), selection.image());
+      checkDeterminedWords(definition.name(), selection.snapshot());
       forEachRun(
           interpreter ->
               interpreter.replaceState(
-                  definition.name(), StateImages.restoreState(selection.image())));
+                  definition.name(), StateCopies.restoreState(selection.snapshot())));
     }
     if (selection.isFailed() && network != null) {
       if (!definition.params().getOrDefault("defect", "").startsWith("DIVERGE")) {
@@ -110,10 +110,12 @@ final class ReferenceRun implements AutoCloseable {
         : spec;
   }
 
-  private void checkDeterminedWords(String component, byte[] image) {
-    byte[] selected = copyRecords(image);
-    byte[] first = copyRecords(StateImages.copyImage(interpreters.getFirst().getState(component)));
-    byte[] second = copyRecords(StateImages.copyImage(interpreters.getLast().getState(component)));
+  private void checkDeterminedWords(String component, byte[] snapshot) {
+    byte[] selected = copyRecords(snapshot);
+    byte[] first =
+        copyRecords(StateCopies.copyToBytes(interpreters.getFirst().getState(component)));
+    byte[] second =
+        copyRecords(StateCopies.copyToBytes(interpreters.getLast().getState(component)));
     boolean isEqual = selected.length == first.length;
     for (int start = 0; isEqual && start < first.length; start += Long.BYTES) {
       int end = Math.min(first.length, start + Long.BYTES);
@@ -127,7 +129,7 @@ final class ReferenceRun implements AutoCloseable {
     }
   }
 
-  private static byte[] copyRecords(byte[] image) {
-    return Arrays.copyOfRange(image, ImageHeader.decodeSize(image), image.length);
+  private static byte[] copyRecords(byte[] snapshot) {
+    return Arrays.copyOfRange(snapshot, SnapshotHeader.decodeSize(snapshot), snapshot.length);
   }
 }

@@ -35,7 +35,7 @@ final class SavedStateMonitor implements SimulatedNetwork.Filter {
         .buildWorkerAssignments()
         .forEach(
             (worker, assignment) -> {
-              for (WorkerAssignment.StoredImage state : assignment.savedStates()) {
+              for (WorkerAssignment.SavedStatePlan state : assignment.savedStates()) {
                 TransferMessage.Selector selector = state.selector();
                 Integer digest =
                     requireNonNull(reports.get(worker))

@@ -13,7 +13,7 @@ import io.bumpless.runtime.simulation.SimulatedNetwork;
 import io.bumpless.runtime.simulation.Simulation;
 import io.bumpless.simulator.SubstationFeed.CycleId;
 import io.bumpless.worker.snapshot.CheckpointFile;
-import io.bumpless.worker.snapshot.DiskImage;
+import io.bumpless.worker.snapshot.DiskSnapshot;
 import io.bumpless.worker.snapshot.LayerResolver;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -36,11 +36,11 @@ final class SelectionMonitor {
   /**
    * One component's state after the tick of a selection.
    *
-   * @param isLost true if {@code image} only replaces a lost state
+   * @param isLost true if {@code snapshot} only replaces a lost state
    * @param isFailed true if the resolution has failed the later steps of {@code definition}
    */
   record Selection(
-      ComponentDefinition definition, byte[] image, boolean isLost, boolean isFailed) {}
+      ComponentDefinition definition, byte[] snapshot, boolean isLost, boolean isFailed) {}
 
   private record Gap(String substation, long firstTick, long lastTick) {}
 
@@ -96,7 +96,7 @@ final class SelectionMonitor {
    * well.
    */
   private void addSelection(WorkerAssignment assignment, WorkerAssignment.ComponentPlan plan) {
-    TransferMessage.Selector base = plan.baseImage();
+    TransferMessage.Selector base = plan.baseSnapshot();
     long tick = plan.cutTick();
     if (plan.restartGeneration() == 0
         || base == null
@@ -104,8 +104,8 @@ final class SelectionMonitor {
         || getSelectionsByStream(tick).containsKey(plan.streamId())) {
       return;
     }
-    byte[] image = readImage(plan.getHolders(), base);
-    if (image == null) {
+    byte[] snapshot = readSnapshot(plan.getHolders(), base);
+    if (snapshot == null) {
       return;
     }
     WorkerAssignment.Revision revision =
@@ -123,7 +123,7 @@ final class SelectionMonitor {
             plan.streamId(),
             new Selection(
                 requireNonNull(revision.definition()),
-                image,
+                snapshot,
                 plan.failures().stream().anyMatch(ForcedFailure::hasPlaceholderState),
                 plan.failures().stream()
                     .anyMatch(
@@ -151,14 +151,14 @@ final class SelectionMonitor {
     }
   }
 
-  private byte @Nullable [] readImage(
+  private byte @Nullable [] readSnapshot(
       Collection<String> holders, TransferMessage.Selector selector) {
     try {
       for (String holder : holders) {
         Storage storage = simulation.getNode(holder).getStorage();
-        byte[] image = readImage(storage, selector);
-        if (image != null) {
-          return image;
+        byte[] snapshot = readSnapshot(storage, selector);
+        if (snapshot != null) {
+          return snapshot;
         }
       }
       return null;
@@ -167,18 +167,18 @@ final class SelectionMonitor {
     }
   }
 
-  private static byte @Nullable [] readImage(Storage storage, TransferMessage.Selector selector)
+  private static byte @Nullable [] readSnapshot(Storage storage, TransferMessage.Selector selector)
       throws IOException {
     List<CheckpointFile.Index> files = new ArrayList<>();
     for (String name : storage.list(CheckpointFile.NAME_PREFIX)) {
       Optional.ofNullable(CheckpointFile.readIndex(storage, name)).ifPresent(files::add);
     }
-    List<DiskImage.Layer> layers = LayerResolver.findLayers(files, selector);
+    List<DiskSnapshot.Layer> layers = LayerResolver.findLayers(files, selector);
     if (layers.isEmpty()) {
       return null;
     }
-    DiskImage image = DiskImage.create(storage, layers);
-    byte[] bytes = new byte[Math.toIntExact(image.getSizeBytes())];
-    return image.read(0, bytes, 0, bytes.length) ? bytes : null;
+    DiskSnapshot snapshot = DiskSnapshot.create(storage, layers);
+    byte[] bytes = new byte[Math.toIntExact(snapshot.getSizeBytes())];
+    return snapshot.read(0, bytes, 0, bytes.length) ? bytes : null;
   }
 }

@@ -14,7 +14,7 @@ import io.bumpless.runtime.simulation.MemoryStorage;
 import io.bumpless.worker.snapshot.CheckpointArchive;
 import io.bumpless.worker.snapshot.CheckpointFile;
 import io.bumpless.worker.snapshot.CheckpointStore;
-import io.bumpless.worker.snapshot.DiskImage;
+import io.bumpless.worker.snapshot.DiskSnapshot;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -44,52 +44,52 @@ class ArchivedSnapshotTest {
     for (String worker : workers) {
       archiveSnapshots(fixture.simulation.getNode(worker).getStorage());
     }
-    List<TransferMessage.Image> images = new ArrayList<>();
+    List<TransferMessage.Snapshot> snapshots = new ArrayList<>();
     for (String worker : workers) {
-      images.addAll(listImages(worker));
+      snapshots.addAll(listSnapshots(worker));
       waitUntilSafeToStop(worker);
       fixture.restartNodes(List.of(worker));
     }
 
     reimageWorkers();
 
-    assertThat(images).isNotEmpty();
-    for (TransferMessage.Image image : images) {
-      assertThat(countCopies(image)).as("copies of %s", image).isGreaterThanOrEqualTo(3);
+    assertThat(snapshots).isNotEmpty();
+    for (TransferMessage.Snapshot snapshot : snapshots) {
+      assertThat(countCopies(snapshot)).as("copies of %s", snapshot).isGreaterThanOrEqualTo(3);
     }
   }
 
   @Test
   void keepsTwoCopiesOfARemovedComponentsSnapshotsAcrossPages() throws IOException {
-    List<TransferMessage.Image> images = createImages(2500);
-    writeArchive(workers.get(0), images.subList(0, 1500));
-    writeArchive(workers.get(1), images);
-    writeArchive(workers.get(2), images.subList(1500, 2500));
+    List<TransferMessage.Snapshot> snapshots = createSnapshots(2500);
+    writeArchive(workers.get(0), snapshots.subList(0, 1500));
+    writeArchive(workers.get(1), snapshots);
+    writeArchive(workers.get(2), snapshots.subList(1500, 2500));
 
     reimageWorkers();
 
     List<Long> ticks = new ArrayList<>();
     for (String worker : workers) {
-      for (DiskImage image : openArchive(worker).findArchivedImages(images)) {
+      for (DiskSnapshot snapshot : openArchive(worker).findArchivedSnapshots(snapshots)) {
         byte[] bytes = new byte[Long.BYTES];
-        assertThat(image.read(0, bytes, 0, bytes.length)).isTrue();
-        image.close();
-        assertThat(ByteBuffer.wrap(bytes).getLong()).isEqualTo(image.getTick());
-        ticks.add(image.getTick());
+        assertThat(snapshot.read(0, bytes, 0, bytes.length)).isTrue();
+        snapshot.close();
+        assertThat(ByteBuffer.wrap(bytes).getLong()).isEqualTo(snapshot.getTick());
+        ticks.add(snapshot.getTick());
       }
     }
     assertThat(ticks.stream().sorted())
         .containsExactlyElementsOf(
-            images.stream()
-                .flatMap(image -> List.of(image.tick(), image.tick()).stream())
+            snapshots.stream()
+                .flatMap(snapshot -> List.of(snapshot.tick(), snapshot.tick()).stream())
                 .toList());
   }
 
   @Test
   void refusesToStopTheLastHolderUntilARestartedCopyHasFinished() throws IOException {
-    List<TransferMessage.Image> images = createImages(3);
-    writeArchive(workers.get(0), images);
-    writeArchive(workers.get(1), images);
+    List<TransferMessage.Snapshot> snapshots = createSnapshots(3);
+    writeArchive(workers.get(0), snapshots);
+    writeArchive(workers.get(1), snapshots);
     Runnable removeFilter =
         fixture
             .simulation
@@ -106,17 +106,17 @@ class ArchivedSnapshotTest {
 
     removeFilter.run();
     waitUntilSafeToStop(workers.get(1));
-    assertThat(listImages(workers.get(0))).containsAll(images);
+    assertThat(listSnapshots(workers.get(0))).containsAll(snapshots);
   }
 
   @Test
   void otherHostsCopyASnapshotThatOnlyOneHasArchived() throws IOException {
-    List<TransferMessage.Image> images = listImages(archiveSnapshotsOnOneHost());
+    List<TransferMessage.Snapshot> snapshots = listSnapshots(archiveSnapshotsOnOneHost());
 
     fixture.runSeconds(310);
 
-    for (TransferMessage.Image image : images) {
-      assertThat(countCopies(image)).as("copies of %s", image).isBetween(2, 3);
+    for (TransferMessage.Snapshot snapshot : snapshots) {
+      assertThat(countCopies(snapshot)).as("copies of %s", snapshot).isBetween(2, 3);
     }
   }
 
@@ -126,13 +126,13 @@ class ArchivedSnapshotTest {
 
     waitUntilSafeToStop(holder);
 
-    assertThat(countCopies(listImages(holder).getFirst())).isGreaterThan(1);
+    assertThat(countCopies(listSnapshots(holder).getFirst())).isGreaterThan(1);
   }
 
   @Test
   void skipsACorruptSnapshot() throws IOException {
-    List<TransferMessage.Image> images = createImages(3);
-    writeArchive(workers.get(1), images);
+    List<TransferMessage.Snapshot> snapshots = createSnapshots(3);
+    writeArchive(workers.get(1), snapshots);
     Storage storage = fixture.simulation.getNode(workers.get(1)).getStorage();
     try (StorageFile file =
         storage.open(storage.list("archived-").getFirst(), Storage.AccessPattern.RANDOM)) {
@@ -143,15 +143,15 @@ class ArchivedSnapshotTest {
 
     waitUntilSafeToStop(workers.get(1));
 
-    assertThat(listImages(workers.get(0))).containsExactly(images.get(2), images.get(1));
+    assertThat(listSnapshots(workers.get(0))).containsExactly(snapshots.get(2), snapshots.get(1));
   }
 
   @Test
   void copiesOlderSnapshotsIfTheNewestExceedsTheNewDisksArchive() throws IOException {
-    List<TransferMessage.Image> images = createImages(3);
-    writeArchive(workers.get(1), images);
+    List<TransferMessage.Snapshot> snapshots = createSnapshots(3);
+    writeArchive(workers.get(1), snapshots);
     writeArchive(
-        workers.get(1), List.of(new TransferMessage.Image(REMOVED_STREAM_ID + 1, 4, 1001)));
+        workers.get(1), List.of(new TransferMessage.Snapshot(REMOVED_STREAM_ID + 1, 4, 1001)));
     waitUntilSafeToStop(workers.get(0));
     MemoryStorage smallDisk = new MemoryStorage();
     smallDisk.setSpace(new Storage.Space(10_000, 10_000));
@@ -161,7 +161,7 @@ class ArchivedSnapshotTest {
 
     waitUntilSafeToStop(workers.get(1));
 
-    assertThat(listImages(workers.get(0))).containsExactlyInAnyOrderElementsOf(images);
+    assertThat(listSnapshots(workers.get(0))).containsExactlyInAnyOrderElementsOf(snapshots);
   }
 
   @Test
@@ -169,10 +169,10 @@ class ArchivedSnapshotTest {
     ComponentSpec relay = Probes.createProbe("a-relay", 1, "a");
     fixture.applyNetwork(Probes.createNetwork(new ComponentSpec(relay.definition(), 1, List.of())));
     fixture.runSeconds(10);
-    List<TransferMessage.Image> images = new ArrayList<>();
+    List<TransferMessage.Snapshot> snapshots = new ArrayList<>();
     for (String worker : workers) {
       archiveSnapshots(fixture.simulation.getNode(worker).getStorage());
-      images.addAll(listImages(worker));
+      snapshots.addAll(listSnapshots(worker));
     }
     fixture.restartNodes(workers);
 
@@ -184,9 +184,9 @@ class ArchivedSnapshotTest {
     }
     fixture.runSeconds(5);
 
-    assertThat(images).isNotEmpty();
-    for (TransferMessage.Image image : images) {
-      assertThat(countCopies(image)).as("copies of %s", image).isGreaterThanOrEqualTo(2);
+    assertThat(snapshots).isNotEmpty();
+    for (TransferMessage.Snapshot snapshot : snapshots) {
+      assertThat(countCopies(snapshot)).as("copies of %s", snapshot).isGreaterThanOrEqualTo(2);
     }
   }
 
@@ -196,7 +196,7 @@ class ArchivedSnapshotTest {
       waitUntilSafeToStop(worker);
       archiveSnapshots(fixture.simulation.getNode(worker).getStorage());
       fixture.restartNodes(List.of(worker));
-      if (!listImages(worker).isEmpty()) {
+      if (!listSnapshots(worker).isEmpty()) {
         return worker;
       }
     }
@@ -216,37 +216,38 @@ class ArchivedSnapshotTest {
     testbed.waitUntil(() -> testbed.isSafeToStop(worker), () -> worker + " is not safe to stop");
   }
 
-  private int countCopies(TransferMessage.Image image) throws IOException {
+  private int countCopies(TransferMessage.Snapshot snapshot) throws IOException {
     int copyCount = 0;
     for (String worker : workers) {
-      copyCount += openArchive(worker).findArchivedImages(List.of(image)).size();
+      copyCount += openArchive(worker).findArchivedSnapshots(List.of(snapshot)).size();
     }
     return copyCount;
   }
 
-  private List<TransferMessage.Image> listImages(String worker) throws IOException {
+  private List<TransferMessage.Snapshot> listSnapshots(String worker) throws IOException {
     return openArchive(worker)
-        .listArchivedImages(new TransferMessage.ListArchive(0, null), Integer.MAX_VALUE)
-        .images();
+        .listArchivedSnapshots(new TransferMessage.ListArchive(0, null), Integer.MAX_VALUE)
+        .snapshots();
   }
 
-  private static List<TransferMessage.Image> createImages(int imageCount) {
-    return LongStream.rangeClosed(1, imageCount)
-        .mapToObj(tick -> new TransferMessage.Image(REMOVED_STREAM_ID, tick, Long.BYTES))
+  private static List<TransferMessage.Snapshot> createSnapshots(int snapshotCount) {
+    return LongStream.rangeClosed(1, snapshotCount)
+        .mapToObj(tick -> new TransferMessage.Snapshot(REMOVED_STREAM_ID, tick, Long.BYTES))
         .toList();
   }
 
-  /** Archives {@code images}, each of which holds its tick. */
-  private void writeArchive(String worker, List<TransferMessage.Image> images) throws IOException {
+  /** Archives {@code snapshots}, each of which holds its tick. */
+  private void writeArchive(String worker, List<TransferMessage.Snapshot> snapshots)
+      throws IOException {
     waitUntilSafeToStop(worker);
     fixture.simulation.getNode(worker).crash();
     CheckpointFile.Writer file = new CheckpointFile.Writer(createEnvironment(worker));
-    for (TransferMessage.Image image : images) {
-      file.startImage(image.streamId(), image.tick());
+    for (TransferMessage.Snapshot snapshot : snapshots) {
+      file.startSnapshot(snapshot.streamId(), snapshot.tick());
       file.writeBlocks(
-          ByteBuffer.allocate((int) image.sizeBytes()).putLong(image.tick()).array(),
+          ByteBuffer.allocate((int) snapshot.sizeBytes()).putLong(snapshot.tick()).array(),
           0,
-          (int) image.sizeBytes());
+          (int) snapshot.sizeBytes());
     }
     openArchive(worker).addCopiedFile(file);
     fixture.simulation.getNode(worker).start();

@@ -36,7 +36,7 @@ class CycleTimingTest {
   private final Testbed testbed = fixture.testbed;
 
   @Test
-  void pathOfAPunctualCycleIsCompleteAndWithinTheAdmittedBound() {
+  void pathOfAnOnTimeCycleIsCompleteAndWithinTheAdmittedBound() {
     startChain(3);
 
     CycleTiming timing = fetchTiming(testbed.getCurrentTick() - 10);

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bumpless.engine.State;
-import io.bumpless.engine.StateImages;
+import io.bumpless.engine.StateCopies;
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
@@ -215,12 +215,12 @@ class FailingComponentTest {
   @Test
   void restoresAStateThatAFailedMigrationLeft() {
     Network network = failMigration();
-    byte[] image = exportImage(fixture);
+    byte[] snapshot = exportSnapshot(fixture);
 
-    SavedStateFixture restored = restoreCluster(network, image, List.of());
+    SavedStateFixture restored = restoreCluster(network, snapshot, List.of());
 
     assertThat(listProblemKinds(restored)).contains(Problem.Kind.STEPS_FAILING);
-    assertThat(clearHistoryHash(exportImage(restored))).isEqualTo(clearHistoryHash(image));
+    assertThat(clearHistoryHash(exportSnapshot(restored))).isEqualTo(clearHistoryHash(snapshot));
     restored.applyNetwork(createNetwork(3, Long.MAX_VALUE));
     restored.waitUntil(() -> listProblemKinds(restored).isEmpty(), "the corrected version runs");
   }
@@ -231,7 +231,7 @@ class FailingComponentTest {
     fixture.applyNetwork(network);
 
     SavedStateFixture restored =
-        restoreCluster(network, exportImage(fixture), List.of(SavedStateFixture.COMPONENT));
+        restoreCluster(network, exportSnapshot(fixture), List.of(SavedStateFixture.COMPONENT));
 
     Administration administration = restored.callLeader(OperatorService::getAdministration);
     assertThat(administration.safeguards()).containsExactly(Safeguard.AUTO_REVERT);
@@ -249,7 +249,7 @@ class FailingComponentTest {
 
     fixture.applyNetwork(createNetwork(2, 0));
     fixture.waitForNextCut();
-    assertThat(exportImage(fixture)).isNotEmpty();
+    assertThat(exportSnapshot(fixture)).isNotEmpty();
   }
 
   @Test
@@ -362,8 +362,8 @@ class FailingComponentTest {
     fixture.feed.setSubstations(List.of());
     fixture.waitForNextCut();
 
-    byte[] image = exportImage(fixture);
-    ByteBuffer lastTick = ByteBuffer.wrap(image, image.length - Long.BYTES, Long.BYTES);
+    byte[] snapshot = exportSnapshot(fixture);
+    ByteBuffer lastTick = ByteBuffer.wrap(snapshot, snapshot.length - Long.BYTES, Long.BYTES);
     assertThat(lastTick.order(ByteOrder.LITTLE_ENDIAN).getLong()).isGreaterThan(deliveredTick);
   }
 
@@ -491,9 +491,9 @@ class FailingComponentTest {
   }
 
   private static SavedStateFixture restoreCluster(
-      Network network, byte[] image, List<String> failedComponents) {
+      Network network, byte[] snapshot, List<String> failedComponents) {
     SavedStateFixture restored = createCluster();
-    long importId = restored.importImage(image);
+    long importId = restored.importSnapshot(snapshot);
     RestoreRequest request =
         new RestoreRequest(
             "change-" + (importId + 1), List.of(Safeguard.AUTO_REVERT), failedComponents);
@@ -511,7 +511,7 @@ class FailingComponentTest {
     return cluster;
   }
 
-  private static byte[] exportImage(SavedStateFixture cluster) {
+  private static byte[] exportSnapshot(SavedStateFixture cluster) {
     return cluster.downloadExport(cluster.createExport(), () -> {});
   }
 
@@ -549,10 +549,10 @@ class FailingComponentTest {
   }
 
   /** A failed step extends the history, although it changes no record. */
-  private static byte[] clearHistoryHash(byte[] image) {
-    try (State state = StateImages.restoreState(image)) {
+  private static byte[] clearHistoryHash(byte[] snapshot) {
+    try (State state = StateCopies.restoreState(snapshot)) {
       state.setHistoryHash(0);
-      return StateImages.copyImage(state);
+      return StateCopies.copyToBytes(state);
     }
   }
 }

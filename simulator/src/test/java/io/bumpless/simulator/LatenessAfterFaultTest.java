@@ -14,7 +14,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Workers with little spare time get a backlog that is too short for any input to be refused. The
- * simulator charges CPU time only for steps, so a late tick costs no more here than a punctual one.
+ * simulator charges CPU time only for steps, so a late tick costs no more here than an on-time one.
  */
 class LatenessAfterFaultTest {
   private static final double UTILIZATION = 0.99;

@@ -39,7 +39,7 @@ class PartlyStalledGroupTest {
   }
 
   @Test
-  void acceptsAPunctualSubstationAgainAfterItWasSilent() {
+  void acceptsAnOnTimeSubstationAgainAfterItWasSilent() {
     startGroup();
     setWorkersPaused(true);
     fixture.testbed.feed.setSubstations(List.of("b"));

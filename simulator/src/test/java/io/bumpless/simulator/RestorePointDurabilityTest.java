@@ -149,8 +149,8 @@ class RestorePointDurabilityTest {
   }
 
   private void checkRestoration(ChangeStatus change, Network previous) {
-    CompletableFuture<byte[]> image = fixture.captureState(change.activationTick());
-    fixture.expectState(fixture.restoreState(change, previous), COMPONENT, image::join);
+    CompletableFuture<byte[]> snapshot = fixture.captureState(change.activationTick());
+    fixture.expectState(fixture.restoreState(change, previous), COMPONENT, snapshot::join);
     fixture.checkHistory();
   }
 

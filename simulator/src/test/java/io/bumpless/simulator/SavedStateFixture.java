@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.bumpless.client.substation.CycleResult;
 import io.bumpless.client.substation.InputAnswer;
 import io.bumpless.engine.Interpreter;
-import io.bumpless.engine.StateImages;
+import io.bumpless.engine.StateCopies;
 import io.bumpless.engine.loader.ComponentCode;
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.ComponentSpec;
@@ -185,29 +185,29 @@ final class SavedStateFixture {
 
   /** Reads an export, and runs {@code afterChunk} between its chunks. */
   byte[] downloadExport(StateExport export, Runnable afterChunk) {
-    ByteArrayOutputStream image = new ByteArrayOutputStream();
-    while (image.size() < export.sizeBytes()) {
-      long offset = image.size();
-      image.writeBytes(
+    ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
+    while (snapshot.size() < export.sizeBytes()) {
+      long offset = snapshot.size();
+      snapshot.writeBytes(
           callStateService(service -> service.readExport(export.worker(), export.id(), offset)));
       afterChunk.run();
     }
-    assertThat(computeCrc32c(image.toByteArray())).isEqualTo(export.crc32c());
-    return image.toByteArray();
+    assertThat(computeCrc32c(snapshot.toByteArray())).isEqualTo(export.crc32c());
+    return snapshot.toByteArray();
   }
 
-  long importImage(byte[] image) {
-    return importImage(image, computeCrc32c(image));
+  long importSnapshot(byte[] snapshot) {
+    return importSnapshot(snapshot, computeCrc32c(snapshot));
   }
 
-  long importImage(byte[] image, long crc32c) {
-    StateImport request = new StateImport(nextId++, image.length, crc32c);
+  long importSnapshot(byte[] snapshot, long crc32c) {
+    StateImport request = new StateImport(nextId++, snapshot.length, crc32c);
     callStateService(service -> service.startImport("operator", request));
-    for (int next = 0; next < image.length; next += StateService.CHUNK_BYTES) {
+    for (int next = 0; next < snapshot.length; next += StateService.CHUNK_BYTES) {
       int offset = next;
       byte[] chunk =
           Arrays.copyOfRange(
-              image, offset, Math.min(image.length, offset + StateService.CHUNK_BYTES));
+              snapshot, offset, Math.min(snapshot.length, offset + StateService.CHUNK_BYTES));
       callStateService(service -> service.writeImport(request.id(), offset, chunk));
     }
     return request.id();
@@ -223,19 +223,22 @@ final class SavedStateFixture {
 
   /** Returns the interpreter's state before any change of {@code tick}, once it has got there. */
   CompletableFuture<byte[]> captureState(long tick) {
-    CompletableFuture<byte[]> image = new CompletableFuture<>();
+    CompletableFuture<byte[]> snapshot = new CompletableFuture<>();
     Consumer<Interpreter> capture =
-        interpreter -> image.complete(StateImages.copyImage(interpreter.getState(COMPONENT)));
+        interpreter -> snapshot.complete(StateCopies.copyToBytes(interpreter.getState(COMPONENT)));
     actionsByTick.merge(tick, capture, (changes, _) -> capture.andThen(changes));
-    return image;
+    return snapshot;
   }
 
-  /** Expects {@code component} to start from {@code image} at the activation of {@code change}. */
-  void expectState(ChangeStatus change, String component, Supplier<byte[]> image) {
+  /**
+   * Expects {@code component} to start from {@code snapshot} at the activation of {@code change}.
+   */
+  void expectState(ChangeStatus change, String component, Supplier<byte[]> snapshot) {
     assertThat(change.state()).as(change.reason()).isEqualTo(ChangeState.APPLIED);
     runBeforeTick(
         change.activationTick(),
-        interpreter -> interpreter.replaceState(component, StateImages.restoreState(image.get())));
+        interpreter ->
+            interpreter.replaceState(component, StateCopies.restoreState(snapshot.get())));
   }
 
   /**
@@ -266,9 +269,9 @@ final class SavedStateFixture {
     return lateCount;
   }
 
-  private static long computeCrc32c(byte[] image) {
+  private static long computeCrc32c(byte[] snapshot) {
     CRC32C checksum = new CRC32C();
-    checksum.update(image);
+    checksum.update(snapshot);
     return checksum.getValue();
   }
 

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bumpless.engine.State;
-import io.bumpless.engine.StateImages;
+import io.bumpless.engine.StateCopies;
 import io.bumpless.manager.state.VersionedCodec;
 import io.bumpless.model.Network;
 import io.bumpless.model.NodeRole;
@@ -53,7 +53,7 @@ class SavedStateTest {
     StateExport export = fixture.createExport();
     Iterator<SimulatedNode> managers = fixture.getNodes(NodeRole.MANAGER).iterator();
 
-    byte[] image =
+    byte[] snapshot =
         fixture.downloadExport(
             export,
             () -> {
@@ -68,47 +68,47 @@ class SavedStateTest {
         interpreter -> {
           State expected = interpreter.getState(COMPONENT);
           // Only workers maintain the history hash.
-          try (State exported = StateImages.restoreState(image)) {
+          try (State exported = StateCopies.restoreState(snapshot)) {
             expected.setHistoryHash(exported.getHistoryHash());
           }
-          assertThat(Arrays.mismatch(image, StateImages.copyImage(expected))).isEqualTo(-1);
+          assertThat(Arrays.mismatch(snapshot, StateCopies.copyToBytes(expected))).isEqualTo(-1);
         });
     assertThat(fixture.checkHistory()).isZero();
   }
 
   @Test
   void replacesTheStateOfARunningComponentWithoutALateCycle() {
-    byte[] image = startAndExport(NETWORK);
+    byte[] snapshot = startAndExport(NETWORK);
 
     ChangeStatus change =
-        fixture.applyNetwork(NETWORK, Map.of(COMPONENT, fixture.importImage(image)), false);
+        fixture.applyNetwork(NETWORK, Map.of(COMPONENT, fixture.importSnapshot(snapshot)), false);
 
-    fixture.expectState(change, COMPONENT, () -> image);
+    fixture.expectState(change, COMPONENT, () -> snapshot);
     assertThat(fixture.checkHistory()).isZero();
   }
 
   @Test
-  void transfersImagesOverALossyNetwork() {
+  void transfersSnapshotsOverALossyNetwork() {
     startNetwork(NETWORK);
     fixture
         .simulation
         .getNetwork()
         .setConditions(new SimulatedNetwork.Conditions(100_000, 5_000_000, 0.05, 0.1));
     // The replicas vote on an export, and a lost request costs one of its three attempts.
-    byte[] image = fixture.downloadExport(fixture.createExport(Duration.ofSeconds(5)), () -> {});
+    byte[] snapshot = fixture.downloadExport(fixture.createExport(Duration.ofSeconds(5)), () -> {});
 
     ChangeStatus change =
-        fixture.applyNetwork(NETWORK, Map.of(COMPONENT, fixture.importImage(image)), false);
+        fixture.applyNetwork(NETWORK, Map.of(COMPONENT, fixture.importSnapshot(snapshot)), false);
 
-    fixture.expectState(change, COMPONENT, () -> image);
+    fixture.expectState(change, COMPONENT, () -> snapshot);
     fixture.checkHistory();
   }
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
   void recoversFromADeletedImportAfterAPowerLossAndALostDisk(int wipedIndex) {
-    byte[] image = startAndExport(NETWORK);
-    long importId = fixture.importImage(image);
+    byte[] snapshot = startAndExport(NETWORK);
+    long importId = fixture.importSnapshot(snapshot);
     ChangeStatus change =
         fixture.applyNetwork(
             createNetwork("successor", 1, 0, STATE_BYTES, 1), Map.of("successor", importId), false);
@@ -120,13 +120,13 @@ class SavedStateTest {
     runSeconds(2);
     workers.forEach(SimulatedNode::start);
 
-    fixture.expectState(change, "successor", () -> image);
+    fixture.expectState(change, "successor", () -> snapshot);
     fixture.checkHistory();
   }
 
   @Test
   void doesNotCommitWhileTheImportIsOnOneDisk() {
-    byte[] image = startAndExport(NETWORK);
+    byte[] snapshot = startAndExport(NETWORK);
     fixture
         .simulation
         .getNetwork()
@@ -135,7 +135,7 @@ class SavedStateTest {
                 sender.equals(receiver) || !(message instanceof TransferMessage.Chunk));
 
     ChangeStatus change =
-        fixture.applyNetwork(NETWORK, Map.of(COMPONENT, fixture.importImage(image)), false);
+        fixture.applyNetwork(NETWORK, Map.of(COMPONENT, fixture.importSnapshot(snapshot)), false);
 
     assertThat(change.state()).isEqualTo(ChangeState.ROLLED_BACK);
     assertThat(change.reason()).contains("is on 1 of 2 required disks");
@@ -143,7 +143,7 @@ class SavedStateTest {
 
   @Test
   void rollsBackAChangeWhoseImportIsLostWithThatCause() {
-    long importId = fixture.importImage(startAndExport(NETWORK));
+    long importId = fixture.importSnapshot(startAndExport(NETWORK));
     runSeconds(3);
     for (SimulatedNode worker : fixture.getNodes(NodeRole.WORKER)) {
       worker.crash();
@@ -173,21 +173,23 @@ class SavedStateTest {
 
   @Test
   void rollsBackAnImportOfAnotherFormatOrWithInvalidContent() {
-    long importId = fixture.importImage(startAndExport(NETWORK));
+    long importId = fixture.importSnapshot(startAndExport(NETWORK));
 
     ChangeStatus otherFormat =
         fixture.applyNetwork(
             createNetwork(COMPONENT, 1, 7, STATE_BYTES, 3), Map.of(COMPONENT, importId), false);
     ChangeStatus invalid =
-        fixture.applyNetwork(NETWORK, Map.of(COMPONENT, fixture.importImage(new byte[100])), false);
+        fixture.applyNetwork(
+            NETWORK, Map.of(COMPONENT, fixture.importSnapshot(new byte[100])), false);
     ChangeStatus truncated =
-        fixture.applyNetwork(NETWORK, Map.of(COMPONENT, fixture.importImage(new byte[3])), false);
+        fixture.applyNetwork(
+            NETWORK, Map.of(COMPONENT, fixture.importSnapshot(new byte[3])), false);
 
     assertThat(List.of(otherFormat, invalid, truncated))
         .extracting(ChangeStatus::state)
         .containsOnly(ChangeState.ROLLED_BACK);
     assertThat(otherFormat.reason()).contains("cannot start from the saved state: it has format");
-    assertThat(invalid.reason()).contains("invalid state image");
+    assertThat(invalid.reason()).contains("invalid state snapshot");
     assertThat(fixture.checkHistory()).isZero();
   }
 
@@ -195,8 +197,8 @@ class SavedStateTest {
   void refusesAnUploadWithAWrongChecksum() {
     startNetwork(NETWORK);
 
-    assertThatThrownBy(() -> fixture.importImage(new byte[100], 1))
-        .hasMessageContaining("the uploaded image has crc32c=");
+    assertThatThrownBy(() -> fixture.importSnapshot(new byte[100], 1))
+        .hasMessageContaining("the uploaded snapshot has crc32c=");
   }
 
   @ParameterizedTest
@@ -209,12 +211,12 @@ class SavedStateTest {
     assertThat(fixture.checkHistory()).isZero();
   }
 
-  /** A component has its archive only some time after the change that creates it. */
+  /** A component has its snapshot replica only some time after the change that creates it. */
   @ParameterizedTest
   @ValueSource(ints = {0, 100, 200, 300, 400})
-  void restoresASingleReplicaThatWasReplacedBeforeItHadAnArchive(int delayMs) {
+  void restoresASingleReplicaThatWasReplacedBeforeItHadASnapshotReplica(int delayMs) {
     Network network = createNetwork(COMPONENT, 1, 0, 64, 1);
-    Map<String, Long> imports = Map.of(COMPONENT, fixture.importImage(startAndExport(network)));
+    Map<String, Long> imports = Map.of(COMPONENT, fixture.importSnapshot(startAndExport(network)));
     fixture.simulation.runFor(Duration.ofMillis(2000 + delayMs));
     fixture.applyNetwork(network, imports, false);
     ChangeStatus replacement = fixture.applyNetwork(network, imports, false);
@@ -317,12 +319,12 @@ class SavedStateTest {
       fixture.callLeader(service -> service.setDrained("operator", worker, true));
     }
     Network network = createNetwork(COMPONENT, 1, 0, 64, 1);
-    byte[] image = startAndExport(network);
+    byte[] snapshot = startAndExport(network);
 
     ChangeStatus change =
-        fixture.applyNetwork(network, Map.of(COMPONENT, fixture.importImage(image)), false);
+        fixture.applyNetwork(network, Map.of(COMPONENT, fixture.importSnapshot(snapshot)), false);
 
-    fixture.expectState(change, COMPONENT, () -> image);
+    fixture.expectState(change, COMPONENT, () -> snapshot);
     fixture.waitForNextCut();
     fixture.checkHistory();
   }
@@ -354,8 +356,8 @@ class SavedStateTest {
   }
 
   @Test
-  void freesTheDiskSpaceOfExpiredImages() {
-    long importId = fixture.importImage(startAndExport(NETWORK));
+  void freesTheDiskSpaceOfExpiredSnapshots() {
+    long importId = fixture.importSnapshot(startAndExport(NETWORK));
     fixture.applyNetwork(NETWORK, Map.of(COMPONENT, importId), false);
     fixture.callStateService(service -> service.deleteImport("operator", importId));
     for (int version = 1; version <= 5; version++) {
@@ -372,9 +374,9 @@ class SavedStateTest {
   private void checkRestoration(Network before, Network after, Runnable beforeRevert) {
     startNetwork(before);
     ChangeStatus change = fixture.applyNetwork(after);
-    CompletableFuture<byte[]> image = fixture.captureState(change.activationTick());
+    CompletableFuture<byte[]> snapshot = fixture.captureState(change.activationTick());
     beforeRevert.run();
-    fixture.expectState(fixture.restoreState(change, before), COMPONENT, image::join);
+    fixture.expectState(fixture.restoreState(change, before), COMPONENT, snapshot::join);
   }
 
   private byte[] startAndExport(Network network) {

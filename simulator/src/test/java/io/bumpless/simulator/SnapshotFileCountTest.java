@@ -54,19 +54,19 @@ class SnapshotFileCountTest {
   @Test
   void partsOfAnImportShareOneFileOnEachHolder() {
     SavedStateFixture fixture = new SavedStateFixture(1, 2);
-    byte[] images = new byte[100];
+    byte[] snapshots = new byte[100];
     CRC32C checksum = new CRC32C();
-    checksum.update(images);
+    checksum.update(snapshots);
     List<StateImport.Part> parts =
-        IntStream.range(0, images.length)
+        IntStream.range(0, snapshots.length)
             .mapToObj(index -> new StateImport.Part("part-" + index, 1))
             .toList();
 
     fixture.callStateService(
         service ->
             service.startImport(
-                "operator", new StateImport(1, images.length, checksum.getValue(), parts)));
-    fixture.callStateService(service -> service.writeImport(1, 0, images));
+                "operator", new StateImport(1, snapshots.length, checksum.getValue(), parts)));
+    fixture.callStateService(service -> service.writeImport(1, 0, snapshots));
     fixture.simulation.runFor(Duration.ofSeconds(10));
 
     assertThat(fixture.getNodes(NodeRole.WORKER))

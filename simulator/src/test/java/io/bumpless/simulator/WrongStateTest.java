@@ -15,7 +15,7 @@ import io.bumpless.protocol.WorkerAssignment;
 import io.bumpless.protocol.WorkerReport;
 import io.bumpless.runtime.simulation.SimulatedNetwork;
 import io.bumpless.runtime.simulation.Simulation;
-import io.bumpless.worker.snapshot.ImageDigest;
+import io.bumpless.worker.snapshot.SnapshotDigest;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -43,7 +43,7 @@ class WrongStateTest {
   private long cutTick;
 
   /** The corruptible byte of the last transfer. No step changes it. */
-  private @Nullable Byte lastImageByte;
+  private @Nullable Byte lastSnapshotByte;
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -98,7 +98,7 @@ class WrongStateTest {
     List<String> workers = cluster.getTopology().getNames(NodeRole.WORKER);
     List<String> hosts = workers.subList(0, 3);
     operator.applyNetwork(createNetwork(hosts));
-    byte expectedByte = readImageByte(hosts.getFirst());
+    byte expectedByte = readSnapshotByte(hosts.getFirst());
     long previousCutTick = cutTick;
     simulation.runUntil(() -> cutTick > previousCutTick, Duration.ofSeconds(10));
     int snapshotCount = digestsByTickAndWorker.size();
@@ -125,17 +125,17 @@ class WrongStateTest {
     }
     simulation.runFor(Duration.ofSeconds(15));
 
-    assertThat(readImageByte(hosts.getFirst())).isEqualTo(expectedByte);
+    assertThat(readSnapshotByte(hosts.getFirst())).isEqualTo(expectedByte);
     assertThat(outvotedWorkers).isSubsetOf(workers.get(wrongIndex));
     new HistoryChecker(feed).checkHistory(operator.getActivations());
   }
 
   /** Returns the corruptible byte of the state that {@code host} copies after a restart. */
-  private byte readImageByte(String host) {
-    lastImageByte = null;
+  private byte readSnapshotByte(String host) {
+    lastSnapshotByte = null;
     restartWorker(host);
     simulation.runFor(Duration.ofSeconds(2));
-    return requireNonNull(lastImageByte);
+    return requireNonNull(lastSnapshotByte);
   }
 
   private void restartWorker(String name) {
@@ -191,7 +191,8 @@ class WrongStateTest {
         isCorruptionDue = false;
         chunk.bytes()[chunk.bytes().length - 1] ^= 1;
       }
-      case TransferMessage.Chunk chunk -> lastImageByte = chunk.bytes()[chunk.bytes().length - 1];
+      case TransferMessage.Chunk chunk ->
+          lastSnapshotByte = chunk.bytes()[chunk.bytes().length - 1];
       case WorkerReport _ ->
           Stream.ofNullable(decoder.decodeStatus(sender, message))
               .flatMap(status -> status.checkpoints().stream())
@@ -206,15 +207,15 @@ class WrongStateTest {
    * digest of one block is linear.
    */
   private static TransferMessage.Opened confirmCorruption(TransferMessage.Opened opened) {
-    byte[] bytes = new byte[(int) opened.images().getFirst().sizeBytes()];
+    byte[] bytes = new byte[(int) opened.snapshots().getFirst().sizeBytes()];
     int value = opened.digests().getFirst();
     for (byte lastByte = 0; lastByte <= 1; lastByte++) {
       bytes[bytes.length - 1] = lastByte;
-      ImageDigest digest = new ImageDigest();
+      SnapshotDigest digest = new SnapshotDigest();
       digest.addBlocks(bytes, 0, bytes.length);
       value ^= digest.getValue();
     }
-    return new TransferMessage.Opened(opened.transferId(), opened.images(), List.of(value));
+    return new TransferMessage.Opened(opened.transferId(), opened.snapshots(), List.of(value));
   }
 
   private void recordCheckpoint(String worker, WorkerReport.Checkpoint checkpoint) {
@@ -226,7 +227,7 @@ class WrongStateTest {
   private void recordCut(WorkerAssignment.ComponentPlan plan) {
     if (plan.cutTick() > cutTick) {
       cutTick = plan.cutTick();
-      Integer digest = requireNonNull(plan.baseImage()).digest();
+      Integer digest = requireNonNull(plan.baseSnapshot()).digest();
       assertThat(Collections.frequency(getDigests(cutTick).values(), digest))
           .as("replicas with the digest of the cut")
           .isGreaterThan(1);

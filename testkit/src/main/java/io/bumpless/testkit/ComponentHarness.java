@@ -3,7 +3,7 @@ package io.bumpless.testkit;
 import io.bumpless.engine.Instance;
 import io.bumpless.engine.Rehearsal;
 import io.bumpless.engine.State;
-import io.bumpless.engine.StateImages;
+import io.bumpless.engine.StateCopies;
 import io.bumpless.engine.memory.FreedMemory;
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.HeldValue;
@@ -80,12 +80,12 @@ public final class ComponentHarness implements AutoCloseable {
     Value[] inputs = toValues(payloads == null ? new byte[1][] : payloads);
     long tick = nextTick++;
     Value output = new Value();
-    try (State restored = StateImages.restoreState(StateImages.copyImage(state))) {
+    try (State restored = StateCopies.restoreState(StateCopies.copyToBytes(state))) {
       Value restoredOutput = new Value();
       instance.step(state, tick, inputs, output);
       instance.createSibling().step(restored, tick, inputs, restoredOutput);
       if (!output.hasSameContent(restoredOutput)
-          || !Arrays.equals(StateImages.copyImage(state), StateImages.copyImage(restored))) {
+          || !Arrays.equals(StateCopies.copyToBytes(state), StateCopies.copyToBytes(restored))) {
         throw new AssertionError(
             "a restarted replica diverges at tick "
                 + tick
@@ -112,7 +112,7 @@ public final class ComponentHarness implements AutoCloseable {
     if (successor.needsMigration(state)) {
       State converted = successor.startMigration(state).runToCompletion();
       try (State repeated = successor.startMigration(state).runToCompletion()) {
-        if (!Arrays.equals(StateImages.copyImage(converted), StateImages.copyImage(repeated))) {
+        if (!Arrays.equals(StateCopies.copyToBytes(converted), StateCopies.copyToBytes(repeated))) {
           converted.close();
           throw new AssertionError("two migrations of one state have different results");
         }

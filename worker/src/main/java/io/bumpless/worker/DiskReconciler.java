@@ -72,7 +72,7 @@ final class DiskReconciler {
         new SnapshotRepair(
             services.environment(),
             store,
-            services.imageClient(),
+            services.snapshotClient(),
             () -> services.countPath(RecoveryPath.SNAPSHOT_COPIED_TO_DISK));
   }
 
@@ -131,38 +131,39 @@ final class DiskReconciler {
       Holding holding = holdingsByStream.get(uncheckedIds.pollInt());
       if (holding != null) {
         store.deleteRange(holding.plan().streamId(), 0, holding.plan().cutTick());
-        if (!listMissingImages(holding.plan(), false).isEmpty() || isBeingWritten(holding.plan())) {
+        if (!listMissingSnapshots(holding.plan(), false).isEmpty()
+            || isBeingWritten(holding.plan())) {
           incompleteIds.add(holding.plan().streamId());
         }
       }
     }
     if (uncheckedIds.isEmpty()) {
-      copyMissingImages();
+      copyMissingSnapshots();
     } else {
       services.jobs().scheduleBookkeeping(sliceAction);
     }
   }
 
   /** A copy of the running state goes before that of the cut, because it restores the replica. */
-  private List<WorkerAssignment.StoredImage> listMissingImages(
+  private List<WorkerAssignment.SavedStatePlan> listMissingSnapshots(
       WorkerAssignment.ComponentPlan plan, boolean isCopyingState) {
-    List<WorkerAssignment.StoredImage> images = new ArrayList<>(0);
-    TransferMessage.Selector base = plan.baseImage();
+    List<WorkerAssignment.SavedStatePlan> snapshots = new ArrayList<>(0);
+    TransferMessage.Selector base = plan.baseSnapshot();
     if (base != null && base.streamId() == plan.streamId() && isMissing(base) && !isCopyingState) {
-      images.add(new WorkerAssignment.StoredImage(base, plan.getHolders()));
+      snapshots.add(new WorkerAssignment.SavedStatePlan(base, plan.getHolders()));
     }
-    TransferMessage.Selector selected = plan.halt() == null ? null : plan.halt().selectedImage();
+    TransferMessage.Selector selected = plan.halt() == null ? null : plan.halt().selectedSnapshot();
     if (selected == null) {
-      findNewerImage(plan).ifPresent(images::add);
-    } else if (store.findImage(selected) == null) {
-      images.add(new WorkerAssignment.StoredImage(selected, plan.getHolders()));
+      findNewerSnapshot(plan).ifPresent(snapshots::add);
+    } else if (store.findSnapshot(selected) == null) {
+      snapshots.add(new WorkerAssignment.SavedStatePlan(selected, plan.getHolders()));
     }
-    return images;
+    return snapshots;
   }
 
-  /** Such a base image may yet be discarded, or turn out to be wrong. */
+  /** Such a base snapshot may yet be discarded, or turn out to be wrong. */
   private boolean isBeingWritten(WorkerAssignment.ComponentPlan plan) {
-    TransferMessage.Selector base = plan.baseImage();
+    TransferMessage.Selector base = plan.baseSnapshot();
     return base != null && services.writer().isPending(base.streamId(), base.minTick());
   }
 
@@ -185,27 +186,30 @@ final class DiskReconciler {
     return nowNs - cut.sinceNs() < state.getSizeBytes() * COPY_NS_PER_BYTE;
   }
 
-  private void copyMissingImages() {
+  private void copyMissingSnapshots() {
     Set<Integer> copyingIds = incompleteIds.isEmpty() ? Set.of() : replicas.findCopyingStreamIds();
-    Map<Integer, List<WorkerAssignment.StoredImage>> imagesByRegion = new TreeMap<>();
+    Map<Integer, List<WorkerAssignment.SavedStatePlan>> snapshotsByRegion = new TreeMap<>();
     for (int streamId : List.copyOf(incompleteIds)) {
       Holding holding = holdingsByStream.get(streamId);
-      List<WorkerAssignment.StoredImage> images =
+      List<WorkerAssignment.SavedStatePlan> snapshots =
           holding == null
               ? List.of()
-              : listMissingImages(holding.plan(), copyingIds.contains(streamId));
+              : listMissingSnapshots(holding.plan(), copyingIds.contains(streamId));
       if (holding == null
-          || (images.isEmpty()
+          || (snapshots.isEmpty()
               && !copyingIds.contains(streamId)
               && !isBeingWritten(holding.plan()))) {
         incompleteIds.remove(streamId);
         missingCutsByStream.remove(streamId);
-      } else if (!images.isEmpty() && !isAwaitingOwnSnapshot(holding.plan())) {
-        imagesByRegion.computeIfAbsent(holding.regionId(), _ -> new ArrayList<>()).addAll(images);
+      } else if (!snapshots.isEmpty() && !isAwaitingOwnSnapshot(holding.plan())) {
+        snapshotsByRegion
+            .computeIfAbsent(holding.regionId(), _ -> new ArrayList<>())
+            .addAll(snapshots);
       }
     }
-    List<List<WorkerAssignment.StoredImage>> missing = new ArrayList<>(imagesByRegion.values());
-    // Only the images of one import or change share a file, because they are deleted together.
+    List<List<WorkerAssignment.SavedStatePlan>> missing =
+        new ArrayList<>(snapshotsByRegion.values());
+    // Only the snapshots of one import or change share a file, because they are deleted together.
     missing.addAll(
         requireNonNull(assignment).savedStates().stream()
             .filter(state -> state.selector().digest() != null && isMissing(state.selector()))
@@ -217,37 +221,37 @@ final class DiskReconciler {
   }
 
   /**
-   * Returns true if the selected image is neither stored nor being written. A wrong one is rejected
-   * first.
+   * Returns true if the selected snapshot is neither stored nor being written. A wrong one is
+   * rejected first.
    */
   private boolean isMissing(TransferMessage.Selector selector) {
     int streamId = selector.streamId();
     long tick = selector.minTick();
     if (selector.digest() != null && store.rejectIfDifferent(streamId, tick, selector.digest())) {
       services.countPath(RecoveryPath.WRONG_SNAPSHOT_REVOKED);
-      services.writer().discardPendingImages(streamId);
+      services.writer().discardPendingSnapshots(streamId);
       replicas.markDiverged(streamId, tick);
     }
     boolean isStored =
         selector.digest() == null
             ? store.getTicks(streamId).contains(tick)
-            : store.findImage(selector) != null;
+            : store.findSnapshot(selector) != null;
     return !isStored && !services.writer().isPending(streamId, tick);
   }
 
   /**
-   * The archive of a component with one replica copies each snapshot, so that a cut has two disks.
+   * If a component has one host, a snapshot replica copies each snapshot, so a cut has two disks.
    */
-  private Optional<WorkerAssignment.StoredImage> findNewerImage(
+  private Optional<WorkerAssignment.SavedStatePlan> findNewerSnapshot(
       WorkerAssignment.ComponentPlan plan) {
-    String source = plan.archiveSource();
+    String source = plan.snapshotSource();
     if (source == null || plan.hosts().contains(services.environment().nodeName())) {
       return Optional.empty();
     }
     NavigableSet<Long> ticks = store.getTicks(plan.streamId());
     long minTick = Math.max(plan.cutTick(), ticks.isEmpty() ? 0 : ticks.last()) + 1;
     return Optional.of(
-        new WorkerAssignment.StoredImage(
+        new WorkerAssignment.SavedStatePlan(
             new TransferMessage.Selector(plan.streamId(), minTick, Long.MAX_VALUE, null),
             List.of(source)));
   }
@@ -255,7 +259,7 @@ final class DiskReconciler {
   private void revokeSnapshotsAfterCut(WorkerAssignment.ComponentPlan plan) {
     int streamId = plan.streamId();
     long candidateTick = plan.halt() == null ? 0 : plan.halt().candidateTick();
-    services.writer().discardPendingImages(streamId);
+    services.writer().discardPendingSnapshots(streamId);
     for (long tick : List.copyOf(store.getTicks(streamId).tailSet(plan.cutTick(), false))) {
       if (tick != candidateTick) {
         store.revokeRange(streamId, tick, tick + 1);

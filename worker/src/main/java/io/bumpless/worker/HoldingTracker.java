@@ -81,7 +81,7 @@ final class HoldingTracker {
       countArtifacts(plan, 1);
       update.changed().add(new Holding(regionId, plan));
       update.changedHolders().addAll(plan.hosts());
-      update.changedHolders().addAll(plan.archives());
+      update.changedHolders().addAll(plan.snapshotReplicas());
       boolean wasHalted =
           plan.halt() == null ? haltedIds.remove(plan.streamId()) : !haltedIds.add(plan.streamId());
       if (wasHalted || plan.halt() != null || plan.restartGeneration() != 0) {

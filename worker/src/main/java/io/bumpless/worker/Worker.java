@@ -31,7 +31,7 @@ import io.bumpless.worker.snapshot.IncrementalPolicy;
 import io.bumpless.worker.snapshot.StateOperations;
 import io.bumpless.worker.transfer.ArchiveRepair;
 import io.bumpless.worker.transfer.ExportCopier;
-import io.bumpless.worker.transfer.ImageServer;
+import io.bumpless.worker.transfer.SnapshotServer;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.Stream;
@@ -61,7 +61,7 @@ public final class Worker implements Role {
   private final Inspector inspector;
   private final ReplicaSet replicas;
   private final ReplicaServices services;
-  private final ImageServer imageServer;
+  private final SnapshotServer snapshotServer;
   private final StateOperations stateOperations;
   private final DataUpgrade upgrade;
   private final DiskReconciler disk;
@@ -85,7 +85,7 @@ public final class Worker implements Role {
     inspector = new Inspector(environment, codeCache);
     replicas = new ReplicaSet(environment, codeCache, incrementalPolicy, this::scheduleReport);
     services = replicas.getServices();
-    imageServer = new ImageServer(environment, replicas, services.store(), services.pacer());
+    snapshotServer = new SnapshotServer(environment, replicas, services.store(), services.pacer());
     stateOperations =
         new StateOperations(
             environment,
@@ -95,7 +95,7 @@ public final class Worker implements Role {
                 replicas::findRoute,
                 services.epochs()::getTiming,
                 services.store(),
-                services.imageClient()),
+                services.snapshotClient()),
             services.store(),
             services.savedStates(),
             services.pacer());
@@ -105,7 +105,7 @@ public final class Worker implements Role {
             environment,
             topology.getNames(NodeRole.WORKER),
             services.store(),
-            services.imageClient());
+            services.snapshotClient());
     upgrade = new DataUpgrade(environment, services.store());
     disk = new DiskReconciler(replicas, archiveRepair);
     updates = new AssignmentUpdate.Factory(environment.nodeName());
@@ -122,10 +122,10 @@ public final class Worker implements Role {
     Scheduler scheduler = services.environment().scheduler();
     artifacts.start();
     services.store().load();
-    services.store().verifySnapshots(services.pacer(), imageServer::hasReaders);
+    services.store().verifySnapshots(services.pacer(), snapshotServer::hasReaders);
     services.hub().start();
     services.pacer().start();
-    scheduler.execute(Scheduler.Lane.COMPUTE, WarmUp::linkEngine, () -> {});
+    scheduler.execute(Scheduler.Executor.COMPUTE, WarmUp::linkEngine, () -> {});
     scheduleCheck(CHECK_INTERVAL_NS, this::checkTimeouts);
     scheduleCheck(DISK_CHECK_INTERVAL_NS, disk::startPeriodicCheck);
     scheduleCheck(DISK_CHECK_INTERVAL_NS, stateOperations::deleteObsoleteStates);
@@ -146,8 +146,8 @@ public final class Worker implements Role {
       case ArtifactMessage.Reply reply -> artifacts.handleReply(sender, reply);
       case AssignmentMessage.Update update -> assignments.handleUpdate(sender, update);
       case WorkerCommand command -> handleCommand(sender, command);
-      case TransferMessage.Request request -> imageServer.handleRequest(sender, request);
-      case TransferMessage.Reply reply -> services.imageClient().handleReply(sender, reply);
+      case TransferMessage.Request request -> snapshotServer.handleRequest(sender, request);
+      case TransferMessage.Reply reply -> services.snapshotClient().handleReply(sender, reply);
       case TransferMessage.CheckArchive request -> archiveRepair.handleRequest(sender, request);
       case TransferMessage.ArchiveChecked reply -> disk.announcer.handleReply(sender, reply);
       case WorkerPeerMessage.FetchRehearsal request ->
@@ -162,7 +162,7 @@ public final class Worker implements Role {
   @Override
   public boolean finishTurn() {
     boolean hasFurtherSteps = services.jobs().runSlice(services.hub().getMaxStepNs());
-    services.imageClient().flush();
+    services.snapshotClient().flush();
     return services.hub().flush(hasFurtherSteps) || services.jobs().hasWork();
   }
 
@@ -237,12 +237,13 @@ public final class Worker implements Role {
     long nowNs = services.environment().clock().getMonotonicNs();
     services.watchList().declareLostOutputsExpired();
     replicas.checkTimeouts();
-    imageServer.checkTimeouts(nowNs);
+    snapshotServer.checkTimeouts(nowNs);
     shadows.checkTimeouts(nowNs);
-    services.imageClient().checkTimeouts(nowNs);
+    services.snapshotClient().checkTimeouts(nowNs);
     services
         .environment()
         .scheduler()
-        .execute(Scheduler.Lane.BULK, () -> FreedMemory.release(MEMORY_RELEASE_BYTES), () -> {});
+        .execute(
+            Scheduler.Executor.BULK, () -> FreedMemory.release(MEMORY_RELEASE_BYTES), () -> {});
   }
 }

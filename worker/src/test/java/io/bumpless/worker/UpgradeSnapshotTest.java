@@ -58,7 +58,7 @@ class UpgradeSnapshotTest {
     CheckpointFile.Writer snapshot =
         new CheckpointFile.Writer(
             new Environment("a", null, null, null, storage, new SplittableRandom(1)));
-    snapshot.startImage(UPSTREAM, UNCUT_TICK);
+    snapshot.startSnapshot(UPSTREAM, UNCUT_TICK);
     snapshot.writeBlocks(new byte[Long.BYTES], 0, Long.BYTES);
     snapshot.finish();
     ByteBuffer assignment =

@@ -196,7 +196,7 @@ final class WorkerFixture {
   }
 
   private ComponentPlan createPlan(int streamId, List<String> hosts, List<Revision> revisions) {
-    var baseImage =
+    var baseSnapshot =
         cutTick == 0
             ? null
             : new TransferMessage.Selector(streamId, cutTick, cutTick, cutDigests.get(streamId));
@@ -208,7 +208,7 @@ final class WorkerFixture {
         true,
         revisions,
         cutTick,
-        baseImage,
+        baseSnapshot,
         List.of(),
         0,
         null);

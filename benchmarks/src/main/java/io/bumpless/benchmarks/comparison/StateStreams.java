@@ -6,7 +6,7 @@ import io.bumpless.engine.StateBuilder;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 
-/** Streams the image of a stopped component's state, preceded by its size. */
+/** Streams the snapshot of a stopped component's state, preceded by its size. */
 public final class StateStreams {
   /** Reads or writes all remaining bytes of a buffer. */
   public interface Transfer {

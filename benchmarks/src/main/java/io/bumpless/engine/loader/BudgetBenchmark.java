@@ -1,6 +1,6 @@
 package io.bumpless.engine.loader;
 
-import io.bumpless.engine.loader.bytecode.CodeArchive;
+import io.bumpless.engine.loader.bytecode.ClassFileSource;
 import io.bumpless.engine.loader.instrument.InstrumentedCode;
 import io.bumpless.engine.loader.support.ExecutionBudget;
 import io.bumpless.model.SemanticsVersion;
@@ -43,7 +43,7 @@ public class BudgetBenchmark {
         isInstrumented
             ? new InstrumentingClassLoader(
                 new InstrumentedCode(
-                    CodeArchive.openClassPath(),
+                    ClassFileSource.openClassPath(),
                     List.of(className.replace('.', '/')),
                     SemanticsVersion.CURRENT))
             : Kernels.class.getClassLoader();

@@ -66,7 +66,7 @@ final class SealHistory {
    * so that its standby sees no empty ticks, but not for long: if only this bridge gets no answers,
    * it keeps the ticks from one that could execute their commands.
    */
-  boolean isVacant(long nowUs) {
+  boolean isWithoutSender(long nowUs) {
     boolean isSending = nowUs <= timing.getStartUs(lastInputTick + 1) + MAX_ANSWER_DELAY_US;
     return newestTick >= takeoverTick
         && getAnswerDelayUs(nowUs) <= (isSending ? ANSWER_TIMEOUT_US : MAX_ANSWER_DELAY_US);

@@ -62,7 +62,7 @@ public final class Station {
 
   /** Returns true if this bridge sends the station's inputs. */
   public boolean isActive(long nowUs) {
-    return isOnline() && seals.isVacant(nowUs);
+    return isOnline() && seals.isWithoutSender(nowUs);
   }
 
   /** Returns true if the gateways have answered a recent tick of this station. */

@@ -23,10 +23,10 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Everything in a backup but its JARs and state images.
+ * Everything in a backup but its JARs and snapshots.
  *
  * @param ticksByRegion the tick after which each region's state was taken
- * @param states the images in the order of their file
+ * @param states the snapshots in the order of their file
  * @param statesCrc32c the unsigned CRC-32C of that file
  * @param failedComponents those that a resolution had failed; earlier releases omit it
  */
@@ -44,7 +44,7 @@ record BackupManifest(
 
   /**
    * Returns {@code states} with distinct names. Earlier releases could copy a region twice, and
-   * then its later images count.
+   * then its later snapshots count.
    */
   List<StateImport.Part> listImportParts() {
     Set<String> names = new HashSet<>();

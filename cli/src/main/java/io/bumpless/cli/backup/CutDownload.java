@@ -9,7 +9,7 @@ import io.bumpless.protocol.api.NetworkCut.RegionCut;
 import io.bumpless.protocol.api.SnapshotQuery;
 import io.bumpless.protocol.api.StateImport;
 import io.bumpless.protocol.api.StoredSnapshot;
-import io.bumpless.worker.snapshot.ImageDigest;
+import io.bumpless.worker.snapshot.SnapshotDigest;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
@@ -213,7 +213,7 @@ final class CutDownload {
 
   /** Returns the digest of what it has appended. */
   private int appendCopy(StoredSnapshot copy) throws IOException {
-    ImageDigest digest = new ImageDigest();
+    SnapshotDigest digest = new SnapshotDigest();
     client.downloadSnapshot(
         copy,
         chunk -> {

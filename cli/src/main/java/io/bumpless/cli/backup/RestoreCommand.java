@@ -160,8 +160,8 @@ public final class RestoreCommand extends OperatorCommand {
     StateImport created =
         states.createImport(
             manifest.sumStateBytes(), manifest.statesCrc32c(), manifest.listImportParts());
-    try (InputStream images = Files.newInputStream(directory.getStatesFile())) {
-      states.uploadImport(created, images, new CopyProgress(output, created.sizeBytes()));
+    try (InputStream snapshots = Files.newInputStream(directory.getStatesFile())) {
+      states.uploadImport(created, snapshots, new CopyProgress(output, created.sizeBytes()));
     }
     return created.id();
   }

@@ -1,7 +1,7 @@
 package io.bumpless.cli.history;
 
 import io.bumpless.engine.Interpreter;
-import io.bumpless.engine.StateImages;
+import io.bumpless.engine.StateCopies;
 import io.bumpless.model.Network;
 import io.bumpless.model.Value;
 import io.bumpless.protocol.api.NetworkHistory;
@@ -37,7 +37,7 @@ final class CandidateReplay implements AutoCloseable {
       for (NetworkHistory.ComponentVersion version : region.getRunningVersions().components()) {
         String name = version.definition().name();
         interpreter.replaceState(
-            name, StateImages.copyState(region.getInterpreter().getState(name)));
+            name, StateCopies.copyState(region.getInterpreter().getState(name)));
       }
     }
     interpreter.switchNetwork(candidate, heldNames);

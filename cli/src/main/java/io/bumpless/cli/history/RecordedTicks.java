@@ -83,7 +83,7 @@ final class RecordedTicks {
     Map<Long, RecordedTick> ticks = new HashMap<>();
     for (ResultBlock block : page.results()) {
       for (SubstationReply.StoredRecord sealed : page.records()) {
-        if (!block.isVacant()
+        if (!block.isInactive()
             && sealed.tick() >= block.firstTick()
             && sealed.tick() < block.endTick()) {
           RecordedTick.decodeTick(group, block, sealed.toSealRecord())

@@ -25,10 +25,10 @@ final class StateImportCommand extends OperatorCommand {
   protected int runCommand(OperatorClient client) throws IOException {
     StateFile header = verifyFile();
     StateClient states = client.getStateClient();
-    StateImport created = states.createImport(header.imageBytes(), header.imageCrc32c());
+    StateImport created = states.createImport(header.snapshotBytes(), header.snapshotCrc32c());
     try (InputStream source = Files.newInputStream(file)) {
       source.skipNBytes(StateFile.HEADER_BYTES);
-      states.uploadImport(created, source, new CopyProgress(output, header.imageBytes()));
+      states.uploadImport(created, source, new CopyProgress(output, header.snapshotBytes()));
       states.waitForImportCopies(created);
     } catch (IOException | ApiException e) {
       deleteIncompleteImport(states, created.id());

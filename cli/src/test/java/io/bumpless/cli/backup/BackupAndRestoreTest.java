@@ -54,7 +54,7 @@ class BackupAndRestoreTest {
     }
     Path backup = root.resolve("backup");
     long savedCount;
-    byte[] filterImage;
+    byte[] filterSnapshot;
     JsonNode history;
     try (InProcessCluster old =
         new InProcessCluster(root.resolve("old"), new ClusterSize(1, 1, 2))) {
@@ -80,7 +80,7 @@ class BackupAndRestoreTest {
       savedCount =
           old.listAcceptedCycles("north").stream().filter(cycle -> cycle.tick() <= cutTick).count();
       assertThat(savedCount).isGreaterThan(3);
-      filterImage = exportFilter(old);
+      filterSnapshot = exportFilter(old);
       history = old.runForJson("history", "second");
       assertThat(old.runCommand("restore", backup).assertExitCode(1).stderr())
           .contains("already has a network");
@@ -98,7 +98,7 @@ class BackupAndRestoreTest {
           restored.runForJson("restore", backup, "--timeout=60");
         }
 
-        assertThat(exportFilter(restored)).isEqualTo(filterImage);
+        assertThat(exportFilter(restored)).isEqualTo(filterSnapshot);
         CycleResult first = restored.runCycles(1, "north").getFirst();
         assertThat(
                 ByteBuffer.wrap(first.command().payload()).order(ByteOrder.LITTLE_ENDIAN).getLong())

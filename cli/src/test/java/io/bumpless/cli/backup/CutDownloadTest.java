@@ -11,7 +11,7 @@ import io.bumpless.protocol.api.NetworkCut;
 import io.bumpless.protocol.api.SnapshotQuery;
 import io.bumpless.protocol.api.StateImport;
 import io.bumpless.protocol.api.StoredSnapshot;
-import io.bumpless.worker.snapshot.ImageDigest;
+import io.bumpless.worker.snapshot.SnapshotDigest;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -36,7 +36,7 @@ class CutDownloadTest {
           List.of(),
           NAMES.stream().map(CutDownloadTest::createComponent).toList());
 
-  /** The last cut stays. Each image is the tick of its cut, as one byte. */
+  /** The last cut stays. Each snapshot is the tick of its cut, as one byte. */
   private final Queue<NetworkCut> cuts = new ArrayDeque<>();
 
   private final Set<String> deadWorkers = new HashSet<>();
@@ -101,7 +101,7 @@ class CutDownloadTest {
   }
 
   @Test
-  void restoresTheLaterImageOfAComponentThatWasSavedTwice() throws IOException {
+  void restoresTheLaterSnapshotOfAComponentThatWasSavedTwice() throws IOException {
     BackupManifest manifest = writeBackup("a", "b", "b", "c").verifyFiles();
 
     assertThat(manifest.listImportParts())
@@ -155,7 +155,7 @@ class CutDownloadTest {
   }
 
   private static NetworkCut.RegionCut createCut(long tick, String... names) {
-    ImageDigest digest = new ImageDigest();
+    SnapshotDigest digest = new SnapshotDigest();
     digest.addBlocks(new byte[] {(byte) tick}, 0, 1);
     return new NetworkCut.RegionCut(
         names[0],

@@ -263,14 +263,14 @@ class OperatorCommandsTest {
   }
 
   @Test
-  void importReturnsOnceTwoDisksHaveTheImage() throws IOException {
-    String content = "only a change checks the content of an image";
-    byte[] image = content.getBytes(ISO_8859_1);
+  void importReturnsOnceTwoDisksHaveTheSnapshot() throws IOException {
+    String content = "only a change checks the content of a snapshot";
+    byte[] snapshot = content.getBytes(ISO_8859_1);
     CRC32C checksum = new CRC32C();
-    checksum.update(image);
+    checksum.update(snapshot);
     Path file = temporaryDirectory.resolve("relay.state");
-    Files.write(file, new StateFile(1, image.length, checksum.getValue()).encodeHeader());
-    Files.write(file, image, StandardOpenOption.APPEND);
+    Files.write(file, new StateFile(1, snapshot.length, checksum.getValue()).encodeHeader());
+    Files.write(file, snapshot, StandardOpenOption.APPEND);
 
     runCommand(ExitCode.SUCCESS, "state", "import", file);
 
@@ -310,7 +310,7 @@ class OperatorCommandsTest {
     content[content.length - 1] ^= 1;
     Files.write(path, content);
     assertThat(runCommand(ExitCode.INVALID_INPUT, "state", "import", file))
-        .contains("the image is corrupt");
+        .contains("the snapshot is corrupt");
     ByteBuffer.wrap(content).putInt(Integer.BYTES, 2);
     Files.write(path, content);
     assertThat(runCommand(ExitCode.INVALID_INPUT, "state", "import", file))

@@ -24,7 +24,7 @@ import java.util.function.LongConsumer;
 import java.util.zip.CRC32C;
 
 /**
- * Streams state images from and to a cluster, one chunk at a time. It retries and fails like its
+ * Streams snapshots from and to a cluster, one chunk at a time. It retries and fails like its
  * {@link OperatorClient}.
  */
 public final class StateClient {
@@ -40,7 +40,7 @@ public final class StateClient {
     this.connections = connections;
   }
 
-  /** Takes an image of a component's current state, and waits until a worker has written it. */
+  /** Takes a snapshot of a component's current state, and waits until a worker has written it. */
   public StateExport createExport(String component) throws IOException {
     StateExportRequest request = new StateExportRequest(createId(), component);
     StateExport export =
@@ -53,7 +53,7 @@ public final class StateClient {
   }
 
   /**
-   * Copies the image to {@code target}, and throws if its checksum then differs.
+   * Copies the snapshot to {@code target}, and throws if its checksum then differs.
    *
    * @param progressListener receives the count of bytes copied so far
    */
@@ -68,7 +68,7 @@ public final class StateClient {
     }
     if (checksum.getValue() != export.crc32c()) {
       throw new IOException(
-          "the downloaded image has crc32c=%d; expected %d"
+          "the downloaded snapshot has crc32c=%d; expected %d"
               .formatted(checksum.getValue(), export.crc32c()));
     }
   }
@@ -99,13 +99,13 @@ public final class StateClient {
     }
   }
 
-  /** Registers an image, which {@link #uploadImport} then fills. */
+  /** Registers a snapshot, which {@link #uploadImport} then fills. */
   public StateImport createImport(long sizeBytes, long crc32c) throws IOException {
     return createImport(sizeBytes, crc32c, List.of());
   }
 
   /**
-   * Registers the images of several components, which {@link #uploadImport} then fills in order.
+   * Registers the snapshots of several components, which {@link #uploadImport} then fills in order.
    */
   public StateImport createImport(long sizeBytes, long crc32c, List<StateImport.Part> parts)
       throws IOException {
@@ -115,7 +115,7 @@ public final class StateClient {
   }
 
   /**
-   * Copies the image from {@code source}, and returns once a worker has verified and fsynced it.
+   * Copies the snapshot from {@code source}, and returns once a worker has verified and fsynced it.
    */
   public void uploadImport(
       StateImport stateImport, InputStream source, LongConsumer progressListener)
@@ -124,7 +124,7 @@ public final class StateClient {
       byte[] chunk =
           new byte[(int) Math.min(StateService.CHUNK_BYTES, stateImport.sizeBytes() - offset)];
       if (source.readNBytes(chunk, 0, chunk.length) < chunk.length) {
-        throw new EOFException("the image is shorter than sizeBytes=" + stateImport.sizeBytes());
+        throw new EOFException("the snapshot is shorter than sizeBytes=" + stateImport.sizeBytes());
       }
       String path = "/state-imports/" + stateImport.id() + "/content?offset=" + offset;
       connections.sendCall(new Call("PUT", path, "application/octet-stream", chunk, RELAY_TIME));
@@ -133,7 +133,7 @@ public final class StateClient {
   }
 
   /**
-   * Returns once the uploaded image is on enough disks to survive the loss of one. While enough
+   * Returns once the uploaded snapshot is on enough disks to survive the loss of one. While enough
    * workers are copying it, that may take as long as the slowest supported link needs.
    */
   public void waitForImportCopies(StateImport stateImport) throws IOException {

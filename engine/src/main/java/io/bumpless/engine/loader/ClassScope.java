@@ -20,7 +20,9 @@ public enum ClassScope {
   /** The objects that the calling thread creates. No other thread may use them. */
   THREAD;
 
-  /** The event loop needs a second copy while an overrunning step or a lane holds the first. */
+  /**
+   * The event loop needs a second copy while an overrunning step or an executor holds the first.
+   */
   int getPreparedCopyCount() {
     return this == LIVE || this == MIGRATION ? 2 : 1;
   }

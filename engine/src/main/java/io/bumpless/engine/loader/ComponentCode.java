@@ -1,6 +1,6 @@
 package io.bumpless.engine.loader;
 
-import io.bumpless.engine.loader.bytecode.CodeArchive;
+import io.bumpless.engine.loader.bytecode.ClassFileSource;
 import io.bumpless.engine.loader.instrument.SemanticsChange;
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.SemanticsVersion;
@@ -19,13 +19,13 @@ import java.util.concurrent.ConcurrentHashMap;
  * collector unloads the classes once this object and its components are unreachable. Thread-safe.
  */
 public final class ComponentCode {
-  private static final ComponentCode BUILT_IN = new ComponentCode(CodeArchive.openClassPath());
+  private static final ComponentCode BUILT_IN = new ComponentCode(ClassFileSource.openClassPath());
 
-  private final CodeArchive archive;
+  private final ClassFileSource source;
   private final Map<Integer, TypeCatalog> catalogsByVersion = new ConcurrentHashMap<>();
 
-  ComponentCode(CodeArchive archive) {
-    this.archive = archive;
+  ComponentCode(ClassFileSource source) {
+    this.source = source;
   }
 
   /**
@@ -34,7 +34,7 @@ public final class ComponentCode {
    * @throws CodeRefusedException if it is not a JAR or is too large
    */
   public static ComponentCode loadJar(byte[] jar) {
-    return new ComponentCode(new JarArchive(ByteBuffer.wrap(jar)));
+    return new ComponentCode(new JarSource(ByteBuffer.wrap(jar)));
   }
 
   /** Like the other overload, but keeps the {@code sizeBytes} of {@code jar} off the heap. */
@@ -46,7 +46,7 @@ public final class ComponentCode {
         throw new EOFException("the JAR ends before sizeBytes=" + sizeBytes);
       }
     }
-    return new ComponentCode(new JarArchive(content));
+    return new ComponentCode(new JarSource(content));
   }
 
   /** Returns the types on the runtime's class path, isolated and instrumented like any others. */
@@ -117,7 +117,7 @@ public final class ComponentCode {
         semanticsVersion,
         (_, catalog) ->
             catalog == null || catalog.isCorrupt()
-                ? new TypeCatalog(archive, description, semanticsVersion)
+                ? new TypeCatalog(source, description, semanticsVersion)
                 : catalog);
   }
 }

@@ -10,9 +10,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Defines the instrumented classes of one archive. They see only the JDK, the SDK and each other.
- */
+/** Defines the instrumented classes of one JAR. They see only the JDK, the SDK and each other. */
 final class InstrumentingClassLoader extends ClassLoader implements ClassInitializers.Listener {
   static {
     registerAsParallelCapable();

@@ -1,6 +1,6 @@
 package io.bumpless.engine.loader;
 
-import io.bumpless.engine.loader.bytecode.CodeArchive;
+import io.bumpless.engine.loader.bytecode.ClassFileSource;
 import io.bumpless.engine.loader.bytecode.ReachableCode;
 import io.bumpless.engine.loader.instrument.InstrumentedCode;
 import io.bumpless.engine.loader.sharing.ClassSharing;
@@ -24,7 +24,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** The component types of one archive, loaded under one semantics version. Thread-safe. */
+/** The component types of one JAR, loaded under one semantics version. Thread-safe. */
 final class TypeCatalog {
   private static final String SERVICE_PATH = "META-INF/services/" + ComponentType.class.getName();
 
@@ -51,7 +51,7 @@ final class TypeCatalog {
     }
   }
 
-  private final CodeArchive archive;
+  private final ClassFileSource source;
   private final String description;
   private final InstrumentingClassLoader loader;
   private final SortedMap<String, ComponentType> declaredTypes = new TreeMap<>();
@@ -60,14 +60,14 @@ final class TypeCatalog {
   /** Why each of the other listed classes is no usable type. Their type names may be unknown. */
   private final List<String> refusals = new ArrayList<>();
 
-  /** Instantiates the types that {@code archive} lists. Messages call them {@code description}. */
-  TypeCatalog(CodeArchive archive, String description, int semanticsVersion) {
-    this.archive = archive;
+  /** Instantiates the types that {@code source} lists. Messages call them {@code description}. */
+  TypeCatalog(ClassFileSource source, String description, int semanticsVersion) {
+    this.source = source;
     this.description = description;
-    List<String> classNames = listTypeClasses(archive);
+    List<String> classNames = listTypeClasses(source);
     List<String> rootClasses = classNames.stream().map(name -> name.replace('.', '/')).toList();
     loader =
-        new InstrumentingClassLoader(new InstrumentedCode(archive, rootClasses, semanticsVersion));
+        new InstrumentingClassLoader(new InstrumentedCode(source, rootClasses, semanticsVersion));
     Set<String> typeNames = new HashSet<>();
     for (String className : classNames) {
       try {
@@ -104,8 +104,8 @@ final class TypeCatalog {
     return instantiateType(targetLoader, type.getClass().getName()).getValue();
   }
 
-  private static List<String> listTypeClasses(CodeArchive archive) {
-    byte[] serviceFile = archive.readEntry(SERVICE_PATH);
+  private static List<String> listTypeClasses(ClassFileSource source) {
+    byte[] serviceFile = source.readEntry(SERVICE_PATH);
     if (serviceFile == null) {
       throw new CodeRefusedException("the JAR has no " + SERVICE_PATH + " that lists its types");
     }
@@ -127,7 +127,7 @@ final class TypeCatalog {
     }
     try {
       ReachableCode code =
-          new ReachableCode(archive, List.of(type.getClass().getName().replace('.', '/')));
+          new ReachableCode(source, List.of(type.getClass().getName().replace('.', '/')));
       return new LoadedType(
           type, createLoaderFunction(code), code.describeViolations().orElse(null));
     } catch (LinkageError | IllegalArgumentException e) {

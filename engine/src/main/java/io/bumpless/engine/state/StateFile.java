@@ -6,13 +6,13 @@ import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
 /**
- * The header of an exported state file, which one state image follows. It holds a magic number, a
+ * The header of an exported state file, which one snapshot follows. It holds a magic number, a
  * version, the fields below and its own CRC-32C, big-endian.
  *
- * @param tick the image is the state after this tick
- * @param imageCrc32c the unsigned CRC-32C of the image
+ * @param tick the snapshot is the state after this tick
+ * @param snapshotCrc32c the unsigned CRC-32C of the snapshot
  */
-public record StateFile(long tick, long imageBytes, long imageCrc32c) {
+public record StateFile(long tick, long snapshotBytes, long snapshotCrc32c) {
   public static final int HEADER_BYTES = 32;
 
   private static final int MAGIC = 0x42535446; // "BSTF"
@@ -25,8 +25,8 @@ public record StateFile(long tick, long imageBytes, long imageCrc32c) {
         .putInt(MAGIC)
         .putInt(VERSION)
         .putLong(tick)
-        .putLong(imageBytes)
-        .putInt((int) imageCrc32c);
+        .putLong(snapshotBytes)
+        .putInt((int) snapshotCrc32c);
     buffer.putInt(computeChecksum(header));
     return header;
   }
@@ -40,19 +40,20 @@ public record StateFile(long tick, long imageBytes, long imageCrc32c) {
     StateFile header = decodeHeader(file.readNBytes(HEADER_BYTES));
     CRC32C checksum = new CRC32C();
     byte[] buffer = new byte[1 << 16];
-    long imageBytes = 0;
+    long snapshotBytes = 0;
     for (int length = file.read(buffer); length >= 0; length = file.read(buffer)) {
       checksum.update(buffer, 0, length);
-      imageBytes += length;
+      snapshotBytes += length;
     }
-    if (imageBytes != header.imageBytes()) {
+    if (snapshotBytes != header.snapshotBytes()) {
       throw new IllegalArgumentException(
-          "the image has %d bytes; expected %d".formatted(imageBytes, header.imageBytes()));
+          "the snapshot has %d bytes; expected %d"
+              .formatted(snapshotBytes, header.snapshotBytes()));
     }
-    if (checksum.getValue() != header.imageCrc32c()) {
+    if (checksum.getValue() != header.snapshotCrc32c()) {
       throw new IllegalArgumentException(
-          "the image is corrupt: it has crc32c=%d; expected %d"
-              .formatted(checksum.getValue(), header.imageCrc32c()));
+          "the snapshot is corrupt: it has crc32c=%d; expected %d"
+              .formatted(checksum.getValue(), header.snapshotCrc32c()));
     }
     return header;
   }

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bumpless.engine.Instance;
 import io.bumpless.engine.State;
-import io.bumpless.engine.StateImages;
+import io.bumpless.engine.StateCopies;
 import io.bumpless.model.Value;
 import io.bumpless.model.ValueKind;
 import io.bumpless.sdk.Component;
@@ -172,7 +172,7 @@ class FailedInitializerTest {
       for (int tick = 0; tick < 4; tick++) {
         Value output = new Value();
         instance.step(state, tick, new Value[0], output);
-        results.add(output.kind() + " " + Arrays.hashCode(StateImages.copyImage(state)));
+        results.add(output.kind() + " " + Arrays.hashCode(StateCopies.copyToBytes(state)));
       }
     }
     return results;

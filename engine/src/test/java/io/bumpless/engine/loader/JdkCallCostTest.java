@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bumpless.engine.loader.bytecode.CallPolicy;
+import io.bumpless.engine.loader.bytecode.ClassFileSource;
 import io.bumpless.engine.loader.bytecode.ClassHierarchy;
-import io.bumpless.engine.loader.bytecode.CodeArchive;
 import io.bumpless.engine.loader.instrument.ClassInstrumenter;
 import io.bumpless.engine.loader.instrument.JdkSubstitutions;
 import io.bumpless.engine.loader.support.ComponentAbortedError;
@@ -125,8 +125,8 @@ class JdkCallCostTest {
                     caller,
                     new ClassInstrumenter(
                         caller,
-                        CodeArchive.openClassPath(),
-                        new ClassHierarchy(CodeArchive.openClassPath()),
+                        ClassFileSource.openClassPath(),
+                        new ClassHierarchy(ClassFileSource.openClassPath()),
                         JdkSubstitutions.getInstance(SemanticsVersion.CURRENT),
                         _ -> false,
                         false));

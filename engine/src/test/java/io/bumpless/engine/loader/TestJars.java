@@ -2,7 +2,7 @@ package io.bumpless.engine.loader;
 
 import io.bumpless.engine.Instance;
 import io.bumpless.engine.State;
-import io.bumpless.engine.loader.bytecode.CodeArchive;
+import io.bumpless.engine.loader.bytecode.ClassFileSource;
 import io.bumpless.engine.loader.bytecode.ReachableCode;
 import io.bumpless.engine.loader.instrument.InstrumentedCode;
 import io.bumpless.model.ComponentDefinition;
@@ -48,18 +48,18 @@ final class TestJars {
         path ->
             entries.containsKey(path)
                 ? entries.get(path)
-                : CodeArchive.openClassPath().readEntry(path));
+                : ClassFileSource.openClassPath().readEntry(path));
   }
 
   /** Returns a loader of the test class path, which meters by the call graph of {@code roots}. */
   static ClassLoader createLoader(int semanticsVersion, Class<?>... roots) {
     return new InstrumentingClassLoader(
         new InstrumentedCode(
-            CodeArchive.openClassPath(), listInternalNames(roots), semanticsVersion));
+            ClassFileSource.openClassPath(), listInternalNames(roots), semanticsVersion));
   }
 
   static ReachableCode analyzeClass(Class<?> root) {
-    return new ReachableCode(CodeArchive.openClassPath(), listInternalNames(root));
+    return new ReachableCode(ClassFileSource.openClassPath(), listInternalNames(root));
   }
 
   private static List<String> listInternalNames(Class<?>... types) {
@@ -85,7 +85,7 @@ final class TestJars {
     StringBuilder service = new StringBuilder("# Component types\n");
     for (Class<?> type : types) {
       String path = type.getName().replace('.', '/') + ".class";
-      entries.put(path, CodeArchive.openClassPath().readEntry(path));
+      entries.put(path, ClassFileSource.openClassPath().readEntry(path));
       service.append(type.getName()).append('\n');
     }
     entries.put(SERVICE_PATH, service.toString().getBytes(StandardCharsets.UTF_8));

@@ -112,7 +112,7 @@ final class CycleCountStore {
       environment
           .scheduler()
           .execute(
-              Scheduler.Lane.DISK,
+              Scheduler.Executor.DISK,
               () -> file.write(CODEC.encode(new Content(allCounts, marks))),
               () -> {
                 isWriting = false;

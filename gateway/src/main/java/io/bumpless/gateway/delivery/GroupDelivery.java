@@ -70,7 +70,7 @@ final class GroupDelivery {
     this.groupId = plan.groupId();
     this.counters = context.counts().getCounters(groupId);
     this.window = new PendingWindow(context, groupId, counters, activity, this::requestTurn);
-    context.log().addVacantRange(groupId, 0, plan.firstTick());
+    context.log().addInactiveRange(groupId, 0, plan.firstTick());
   }
 
   void applyPlan(GroupPlan plan) {
@@ -148,7 +148,7 @@ final class GroupDelivery {
   void checkTimeouts() {
     window.acknowledgeInputs();
     context.sealer().setStalledSubstations(groupId, listRefusedStreamIds());
-    context.sealer().setPunctualSubstations(groupId, window.listPunctualInputStreamIds());
+    context.sealer().setOnTimeSubstations(groupId, window.listOnTimeInputStreamIds());
     if (!hasLoggedSinceCheck) {
       skipLoggedTicks();
     }
@@ -233,8 +233,8 @@ final class GroupDelivery {
     } else if (window.isEmpty()) {
       // An empty revision removes the group for good.
       long endTick = sealed.getRevision() == null ? findRangeEndTick(tick) : Long.MAX_VALUE;
-      context.log().addVacantRange(groupId, tick, endTick);
-      window.skipVacantTicks(endTick);
+      context.log().addInactiveRange(groupId, tick, endTick);
+      window.skipInactiveTicks(endTick);
       hasLoggedSinceCheck = true;
     }
     return window.getEndTick() > tick;
@@ -292,7 +292,7 @@ final class GroupDelivery {
     return tick < sealer.getReleasedEndTick(groupId) ? sealer.readTick(groupId, tick) : null;
   }
 
-  /** Sends the refusals of a tick, unless that was done. Returns null if the group is vacant. */
+  /** Sends the refusals of a tick, unless that was done. Returns null if the group is inactive. */
   private @Nullable PendingTick answerTick(long tick, SealedTick sealed) {
     boolean isAnswered = tick < answeredEndTick;
     long endTick = findRangeEndTick(tick);

@@ -166,7 +166,7 @@ final class PendingWindow implements CommandFeeds.Receiver {
   /**
    * During a backlog, returns the input streams of the substations that lack no overdue command.
    */
-  List<Integer> listPunctualInputStreamIds() {
+  List<Integer> listOnTimeInputStreamIds() {
     if (backlogTickCount == 0 || isFull()) {
       return List.of();
     }
@@ -227,7 +227,7 @@ final class PendingWindow implements CommandFeeds.Receiver {
   }
 
   /** Moves an empty window to {@code tick}, over ticks in which the group has no revision. */
-  void skipVacantTicks(long tick) {
+  void skipInactiveTicks(long tick) {
     removeTicksBefore(tick);
   }
 
@@ -374,7 +374,7 @@ final class PendingWindow implements CommandFeeds.Receiver {
     if (pending.hasInput(index) || isExecutable) {
       removeFromBacklog(pending);
     }
-    // Otherwise, the occasional missing inputs of a punctual substation would add up to a backlog.
+    // Otherwise, the occasional missing inputs of an on-time substation would add up to a backlog.
     if (isExecutable && pending.tick > lastOnTimeTick) {
       if (backlogTickCount > 0) {
         ticks.subMap(lastOnTimeTick, pending.tick).values().forEach(this::removeFromBacklog);

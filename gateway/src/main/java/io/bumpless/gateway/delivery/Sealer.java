@@ -47,5 +47,5 @@ public interface Sealer {
   void setStalledSubstations(int groupId, List<Integer> inputStreamIds);
 
   /** Reports the substations of a group with a backlog that lack no overdue command. */
-  void setPunctualSubstations(int groupId, List<Integer> inputStreamIds);
+  void setOnTimeSubstations(int groupId, List<Integer> inputStreamIds);
 }

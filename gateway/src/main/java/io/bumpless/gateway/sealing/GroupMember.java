@@ -179,8 +179,8 @@ final class GroupMember {
     admission.setStalledSubstations(inputStreamIds);
   }
 
-  void setPunctualSubstations(List<Integer> inputStreamIds) {
-    admission.setPunctualSubstations(inputStreamIds);
+  void setOnTimeSubstations(List<Integer> inputStreamIds) {
+    admission.setOnTimeSubstations(inputStreamIds);
   }
 
   void handlePeerRestart(String gateway) {
@@ -359,7 +359,7 @@ final class GroupMember {
             clock.getUnixUs(),
             admission.isBackloggedLocally(),
             admission.getStalledStreamIds(),
-            admission.getPunctualStreamIds(),
+            admission.getOnTimeStreamIds(),
             sources.getUnheardStreamIds(),
             lateness.listTimings(clock.getMonotonicNs()));
     configurationProposer.addReport(members.getOwnName(), progress, clock.getMonotonicNs());

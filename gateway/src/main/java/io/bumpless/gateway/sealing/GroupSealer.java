@@ -246,8 +246,8 @@ public final class GroupSealer implements Sealer {
   }
 
   @Override
-  public void setPunctualSubstations(int groupId, List<Integer> inputStreamIds) {
-    getGroup(groupId).setPunctualSubstations(inputStreamIds);
+  public void setOnTimeSubstations(int groupId, List<Integer> inputStreamIds) {
+    getGroup(groupId).setOnTimeSubstations(inputStreamIds);
   }
 
   @Override

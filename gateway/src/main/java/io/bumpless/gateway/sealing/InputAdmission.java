@@ -15,7 +15,7 @@ final class InputAdmission {
   private final DecidedLog decided;
   private final BacklogLimit backlogLimit;
   private final SubstationVote stalledSubstations;
-  private final SubstationVote punctualSubstations;
+  private final SubstationVote onTimeSubstations;
 
   InputAdmission(Members members, DecidedLog decided, SealingContext context) {
     this.decided = decided;
@@ -23,7 +23,7 @@ final class InputAdmission {
     logSpace = context.logSpace();
     backlogLimit = new BacklogLimit(members);
     stalledSubstations = new SubstationVote(members);
-    punctualSubstations = new SubstationVote(members);
+    onTimeSubstations = new SubstationVote(members);
   }
 
   /** See {@link BacklogLimit#setBacklog}. */
@@ -35,8 +35,8 @@ final class InputAdmission {
     stalledSubstations.setLocalStreamIds(inputStreamIds);
   }
 
-  void setPunctualSubstations(List<Integer> inputStreamIds) {
-    punctualSubstations.setLocalStreamIds(
+  void setOnTimeSubstations(List<Integer> inputStreamIds) {
+    onTimeSubstations.setLocalStreamIds(
         backlogLimit.isBackloggedLocally() ? inputStreamIds : List.of());
   }
 
@@ -48,23 +48,23 @@ final class InputAdmission {
     return stalledSubstations.getLocalStreamIds();
   }
 
-  List<Integer> getPunctualStreamIds() {
-    return punctualSubstations.getLocalStreamIds();
+  List<Integer> getOnTimeStreamIds() {
+    return onTimeSubstations.getLocalStreamIds();
   }
 
   void addReport(String sender, GroupMessage.Progress progress, long nowNs) {
     backlogLimit.addReport(sender, progress.isBacklogged(), nowNs);
     stalledSubstations.addReport(sender, progress.stalledStreamIds(), nowNs);
-    punctualSubstations.addReport(sender, progress.punctualStreamIds(), nowNs);
+    onTimeSubstations.addReport(sender, progress.onTimeStreamIds(), nowNs);
   }
 
-  /** A punctual substation's inputs prolong no backlog, and its next command ends the refusal. */
+  /** An on-time substation's inputs prolong no backlog, and its next command ends the refusal. */
   TickInputs selectAcceptedInputs(TickInputs inputs) {
     long nowNs = clock.getMonotonicNs();
     return switch (getRefusal()) {
       case SEAL_LOG_FULL -> new TickInputs();
       case BACKLOG ->
-          inputs.filterStreams(punctualSubstations.findMajorityStreamIds(nowNs)::contains);
+          inputs.filterStreams(onTimeSubstations.findMajorityStreamIds(nowNs)::contains);
       case NONE -> inputs.excludeStreams(stalledSubstations.findMajorityStreamIds(nowNs));
     };
   }

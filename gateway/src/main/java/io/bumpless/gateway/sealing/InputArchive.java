@@ -30,8 +30,8 @@ public final class InputArchive implements InputHistory {
   private static final String COPY_PREFIX = FILE_PREFIX + "copy";
   private static final String PARTIAL_FILE_NAME = "partial-inputs";
 
-  /** Renames, deletions and reads share one lane, so a read never meets a missing file. */
-  private static final Scheduler.Lane LANE = Scheduler.Lane.BULK;
+  /** Renames, deletions and reads share one executor, so a read never meets a missing file. */
+  private static final Scheduler.Executor EXECUTOR = Scheduler.Executor.BULK;
 
   /** A file whose records are all between {@code firstTick} and {@code lastTick}. */
   private static final class Segment {
@@ -119,7 +119,7 @@ public final class InputArchive implements InputHistory {
             Locale.ROOT, "%s%010d-%d-%d", FILE_PREFIX, number, segment.firstTick, segment.lastTick);
     segment.name = name;
     addArchivedSegment(segment, segmentBytes);
-    environment.scheduler().execute(LANE, () -> renameIfExists(logName, name), () -> {});
+    environment.scheduler().execute(EXECUTOR, () -> renameIfExists(logName, name), () -> {});
   }
 
   /**
@@ -159,7 +159,7 @@ public final class InputArchive implements InputHistory {
     environment
         .scheduler()
         .submit(
-            LANE,
+            EXECUTOR,
             () -> {
               InputPageBuilder page = new InputPageBuilder(ranges, maxBytes);
               files.sort(Comparator.comparingInt(File::rank).thenComparing(File::name));
@@ -189,7 +189,7 @@ public final class InputArchive implements InputHistory {
     environment
         .scheduler()
         .submit(
-            LANE,
+            EXECUTOR,
             () -> writeCopy(number, recordsByGroupId),
             copy -> {
               addArchivedSegment(copy, copy.sizeBytes);
@@ -229,7 +229,7 @@ public final class InputArchive implements InputHistory {
   }
 
   private void deleteFile(String name) {
-    environment.scheduler().execute(LANE, () -> environment.storage().delete(name), () -> {});
+    environment.scheduler().execute(EXECUTOR, () -> environment.storage().delete(name), () -> {});
   }
 
   private void renameIfExists(String sourceName, String targetName) throws IOException {

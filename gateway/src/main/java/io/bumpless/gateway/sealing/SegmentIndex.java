@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The ticks in each block of one file of the {@link InputArchive}, learnt from the first scan, so
- * that later pages read only their own blocks. It is confined to the archive's lane.
+ * that later pages read only their own blocks. It is confined to the archive's executor.
  */
 final class SegmentIndex {
   private static final int BLOCK_BYTES = 128 << 10;

@@ -177,7 +177,7 @@ final class VoterRecovery {
     GatewayAssignment.GroupPlan plan = timeline.getPlan();
     // After a change of members, this very process may have hosted the group before.
     boolean isOriginal = membership.version() == 0 && plan.targetMembership().version() == 0;
-    if (isOriginal && plan.founderIncarnations().contains(context.links().getIncarnation())) {
+    if (isOriginal && plan.initialMemberIncarnations().contains(context.links().getIncarnation())) {
       return true;
     }
     int peerCount = 0;

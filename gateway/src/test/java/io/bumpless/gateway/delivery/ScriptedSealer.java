@@ -124,7 +124,7 @@ final class ScriptedSealer implements Sealer, InputHistory {
   public void setBacklog(int groupId, long tickCount) {}
 
   @Override
-  public void setPunctualSubstations(int groupId, List<Integer> inputStreamIds) {}
+  public void setOnTimeSubstations(int groupId, List<Integer> inputStreamIds) {}
 
   @Override
   public void setStalledSubstations(int groupId, List<Integer> inputStreamIds) {}

@@ -39,7 +39,7 @@ class DelayedLinkTest {
   }
 
   @Test
-  void punctualLinkArrivesWithTheSensorInputs() {
+  void onTimeLinkArrivesWithTheSensorInputs() {
     cluster.producer.setDelaysUs(-10_000, -10_000);
     assertLinks(true, 0);
   }

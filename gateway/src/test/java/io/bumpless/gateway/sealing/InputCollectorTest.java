@@ -18,7 +18,7 @@ class InputCollectorTest {
   @Test
   void earlyInputsOfOneGroupFillTheBudgetWithoutStoppingAnother() {
     InputCollector early = createCollector();
-    InputCollector punctual = createCollector();
+    InputCollector onTime = createCollector();
     Value payload = new Value();
     payload.wrap(ValueKind.PRESENT, new byte[2 << 20], 0, 2 << 20);
     LongStream.range(FIRST_TICK, FIRST_TICK + 50)
@@ -26,13 +26,13 @@ class InputCollectorTest {
     assertThat(early.getNewestTick())
         .isEqualTo(FIRST_TICK + InputBudget.MAX_BYTES / payload.length() - 1);
 
-    punctual.storeInput(FIRST_TICK + 1, STREAM_ID, payload);
-    punctual.storeInput(FIRST_TICK + 10, STREAM_ID, payload);
-    assertThat(punctual.getNewestTick()).isEqualTo(FIRST_TICK + 1);
+    onTime.storeInput(FIRST_TICK + 1, STREAM_ID, payload);
+    onTime.storeInput(FIRST_TICK + 10, STREAM_ID, payload);
+    assertThat(onTime.getNewestTick()).isEqualTo(FIRST_TICK + 1);
 
     early.discardAll();
-    punctual.storeInput(FIRST_TICK + 10, STREAM_ID, payload);
-    assertThat(punctual.getNewestTick()).isEqualTo(FIRST_TICK + 10);
+    onTime.storeInput(FIRST_TICK + 10, STREAM_ID, payload);
+    assertThat(onTime.getNewestTick()).isEqualTo(FIRST_TICK + 10);
   }
 
   @Test

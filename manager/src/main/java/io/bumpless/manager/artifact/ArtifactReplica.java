@@ -40,7 +40,8 @@ public final class ArtifactReplica {
     this.catalog = catalog;
     peers = managers.stream().filter(name -> !name.equals(environment.nodeName())).toList();
     server = new ArtifactServer(environment);
-    client = new ArtifactClient(environment, server.getFiles(), peers, _ -> ArtifactServer.LANE);
+    client =
+        new ArtifactClient(environment, server.getFiles(), peers, _ -> ArtifactServer.EXECUTOR);
   }
 
   public void start() throws IOException {
@@ -127,7 +128,7 @@ public final class ArtifactReplica {
     environment
         .scheduler()
         .submit(
-            ArtifactServer.LANE,
+            ArtifactServer.EXECUTOR,
             () -> {
               for (byte[] chunk : chunks) {
                 writer.appendBytes(chunk);

@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class ArtifactServer {
   /** Orders every write, read and deletion of a file. Each task handles about one chunk. */
-  public static final Scheduler.Lane LANE = Scheduler.Lane.CONTROL;
+  public static final Scheduler.Executor EXECUTOR = Scheduler.Executor.CONTROL;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ArtifactServer.class);
   private static final Duration VERIFICATION_INTERVAL = Duration.ofHours(1);
@@ -48,7 +48,7 @@ public final class ArtifactServer {
     return sizeBytes == null ? OptionalInt.empty() : OptionalInt.of(sizeBytes);
   }
 
-  /** Records a file that has been committed on {@link #LANE}. */
+  /** Records a file that has been committed on {@link #EXECUTOR}. */
   public void addFile(String sha256, int sizeBytes) {
     sizesBySha256.put(sha256, sizeBytes);
     suspectSha256s.remove(sha256);
@@ -78,7 +78,7 @@ public final class ArtifactServer {
     // An upload that was committed just before this deletion has been added again.
     environment
         .scheduler()
-        .execute(LANE, () -> files.deleteFile(sha256), () -> sizesBySha256.remove(sha256));
+        .execute(EXECUTOR, () -> files.deleteFile(sha256), () -> sizesBySha256.remove(sha256));
   }
 
   /** {@code isUnknown} is that of {@link ArtifactMessage.Missing}. */
@@ -96,7 +96,7 @@ public final class ArtifactServer {
           environment
               .scheduler()
               .submit(
-                  LANE,
+                  EXECUTOR,
                   () -> files.readBlocks(sha256, firstBlock, endBlock),
                   bytes -> {
                     sendReply(sender, new ArtifactMessage.Chunk(sha256, firstBlock, bytes));
@@ -119,7 +119,7 @@ public final class ArtifactServer {
       environment
           .scheduler()
           .submit(
-              Scheduler.Lane.BULK,
+              Scheduler.Executor.BULK,
               () -> files.readVerified(sha256, ArtifactContent::sizeBytes).isPresent(),
               isIntact -> {
                 if (suspectSha256s.remove(sha256) && !isIntact && hasFile(sha256)) {

@@ -107,8 +107,8 @@ public final class AssignmentBuilder {
     Deployment applied = layout.getDesired().deployment();
     for (int streamId : IdMap.findChangedIds(appliedBefore.components(), applied.components())) {
       if (!Objects.equals(
-          WorkerEntries.findArchiveSource(appliedBefore, streamId),
-          WorkerEntries.findArchiveSource(applied, streamId))) {
+          WorkerEntries.findSnapshotSource(appliedBefore, streamId),
+          WorkerEntries.findSnapshotSource(applied, streamId))) {
         streamIds.add(streamId);
       }
     }

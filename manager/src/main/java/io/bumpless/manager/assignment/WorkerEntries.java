@@ -10,7 +10,7 @@ import io.bumpless.protocol.GatewayAssignment.GroupPlan;
 import io.bumpless.protocol.StreamRoute;
 import io.bumpless.protocol.WorkerAssignment.ComponentPlan;
 import io.bumpless.protocol.WorkerAssignment.Revision;
-import io.bumpless.protocol.WorkerAssignment.StoredImage;
+import io.bumpless.protocol.WorkerAssignment.SavedStatePlan;
 import io.bumpless.protocol.assignment.AssignmentEntry;
 import io.bumpless.protocol.assignment.AssignmentEntry.RouteEntry;
 import io.bumpless.protocol.assignment.EntryKey;
@@ -53,12 +53,12 @@ final class WorkerEntries {
         new ComponentPlan(
             streamId,
             hosting.hosts(),
-            hosting.archives(),
-            findArchiveSource(layout.getDesired().deployment(), streamId),
+            hosting.snapshotReplicas(),
+            findSnapshotSource(layout.getDesired().deployment(), streamId),
             isExported,
             component.revisions(),
             /* cutTick= */ 0,
-            /* baseImage= */ null,
+            /* baseSnapshot= */ null,
             component.trust().failures(),
             component.trust().disputes().restartGeneration(),
             dispute == null ? null : dispute.createHalt(streamId));
@@ -133,12 +133,12 @@ final class WorkerEntries {
   void updateSavedStates(Layout layout) {
     Set<EntryKey> removedKeys = new HashSet<>(savedStateKeys);
     savedStateKeys = new HashSet<>();
-    for (StoredImage image : layout.getSavedStates().listStoredImages()) {
-      AssignmentEntry entry = new AssignmentEntry.SavedStateEntry(image);
+    for (SavedStatePlan snapshot : layout.getSavedStates().listStoredSnapshots()) {
+      AssignmentEntry entry = new AssignmentEntry.SavedStateEntry(snapshot);
       savedStateKeys.add(entry.getKey());
       removedKeys.remove(entry.getKey());
       table.setContribution(
-          entry.getKey(), Contribution.createFor(image.holders(), List.of(entry), List.of()));
+          entry.getKey(), Contribution.createFor(snapshot.holders(), List.of(entry), List.of()));
     }
     removedKeys.forEach(key -> table.setContribution(key, Contribution.NONE));
   }
@@ -169,11 +169,11 @@ final class WorkerEntries {
 
   private static AssignmentEntry createCutEntry(Layout layout, DeployedComponent component) {
     return new AssignmentEntry.CutEntry(
-        component.streamId(), component.cutTick(), layout.findBaseImage(component));
+        component.streamId(), component.cutTick(), layout.findBaseSnapshot(component));
   }
 
   /** Returns the host of a component that has one, without those that a change adds. */
-  static @Nullable String findArchiveSource(Deployment deployment, int streamId) {
+  static @Nullable String findSnapshotSource(Deployment deployment, int streamId) {
     DeployedComponent applied = deployment.components().get(streamId);
     return applied != null && applied.hosting().hosts().size() == 1
         ? applied.hosting().hosts().getFirst()

@@ -223,7 +223,7 @@ final class PlanningDriver extends ChangeDriver {
       }
       HolderSelector holders = context.createHolderSelector();
       var originsByStream = replacement.getOriginsByStream(plan.transition());
-      originsByStream.replaceAll((_, image) -> holders.addHolders(image));
+      originsByStream.replaceAll((_, snapshot) -> holders.addHolders(snapshot));
       propose(
           new LogEntry.Prepare(
               plan.transition().withoutUneditedGroups(),

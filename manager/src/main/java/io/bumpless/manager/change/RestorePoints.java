@@ -40,19 +40,19 @@ final class RestorePoints {
                 > MAX_AUTOMATIC_BYTES)) {
       return null;
     }
-    SortedMap<String, SavedStates.Image> images = new TreeMap<>();
+    SortedMap<String, SavedStates.Snapshot> snapshots = new TreeMap<>();
     for (DeployedComponent component : components) {
-      images.put(
+      snapshots.put(
           component.spec().name(),
           holders.addHolders(
-              new SavedStates.Image(
+              new SavedStates.Snapshot(
                   SavedStateId.ofRestorePoint(component.streamId(), transition.epoch()),
                   observation.getStateBytes(component),
                   component.hosting().getHolders())));
     }
     boolean isRequired = isRequired(change, deletesState);
     return new SavedStates.RestorePoint(
-        change.getId(), images, isRequired, isRequired ? change.submission().rolloutId() : "");
+        change.getId(), snapshots, isRequired, isRequired ? change.submission().rolloutId() : "");
   }
 
   static String describeRetention() {

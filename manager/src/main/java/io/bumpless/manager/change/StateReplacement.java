@@ -29,7 +29,7 @@ import java.util.stream.Stream;
  */
 final class StateReplacement {
   private final SortedMap<String, Long> sizesByComponent = new TreeMap<>();
-  private final SortedMap<String, SavedStates.Image> originsByComponent = new TreeMap<>();
+  private final SortedMap<String, SavedStates.Snapshot> originsByComponent = new TreeMap<>();
   private final List<String> refusals = new ArrayList<>();
 
   /** Resolves {@code change}, which asks for {@code network}. */
@@ -52,20 +52,20 @@ final class StateReplacement {
     return sizesByComponent;
   }
 
-  /** Returns the image from which each new stream of {@code transition} starts. */
-  SortedMap<Integer, SavedStates.Image> getOriginsByStream(Transition transition) {
-    SortedMap<Integer, SavedStates.Image> origins = new TreeMap<>();
+  /** Returns the snapshot from which each new stream of {@code transition} starts. */
+  SortedMap<Integer, SavedStates.Snapshot> getOriginsByStream(Transition transition) {
+    SortedMap<Integer, SavedStates.Snapshot> origins = new TreeMap<>();
     for (Transition.Edit edit : transition.edits()) {
-      SavedStates.Image image = originsByComponent.get(edit.spec().name());
-      if (image != null && !edit.isRemoval()) {
-        origins.put(edit.streamId(), image);
+      SavedStates.Snapshot snapshot = originsByComponent.get(edit.spec().name());
+      if (snapshot != null && !edit.isRemoval()) {
+        origins.put(edit.streamId(), snapshot);
       }
     }
     return origins;
   }
 
   private void resolveImports(SavedStates saved, Map<String, Long> importIds, Set<String> names) {
-    Map<Long, Map<String, SavedStates.Image>> partsByImport = new HashMap<>();
+    Map<Long, Map<String, SavedStates.Snapshot>> partsByImport = new HashMap<>();
     importIds.forEach(
         (name, importId) -> {
           Optional<SavedStates.Import> stored = saved.findImport(importId);
@@ -74,9 +74,9 @@ final class StateReplacement {
           } else if (stored.isEmpty()) {
             refusals.add("component " + name + ": there is no imported state " + importId);
           } else if (stored.get().request().parts().isEmpty()) {
-            addOrigin(name, stored.get().image());
+            addOrigin(name, stored.get().snapshot());
           } else {
-            SavedStates.Image part =
+            SavedStates.Snapshot part =
                 partsByImport.computeIfAbsent(importId, _ -> stored.get().splitParts()).get(name);
             if (part == null) {
               refusals.add("imported state " + importId + " has no part for component " + name);
@@ -147,22 +147,23 @@ final class StateReplacement {
           "change " + changeId + " has no restore point: " + RestorePoints.describeRetention());
       return;
     }
-    SortedMap<String, SavedStates.Image> images = new TreeMap<>(point.get().imagesByComponent());
-    images.keySet().retainAll(names);
-    images.forEach(
-        (name, image) -> {
-          if (image.isDiscarded()) {
+    SortedMap<String, SavedStates.Snapshot> snapshots =
+        new TreeMap<>(point.get().snapshotsByComponent());
+    snapshots.keySet().retainAll(names);
+    snapshots.forEach(
+        (name, snapshot) -> {
+          if (snapshot.isDiscarded()) {
             refusals.add(
                 "change %s has no restore point of %s: its state was lost, or differed between all replicas"
                     .formatted(changeId, name));
           }
-          addOrigin(name, image);
+          addOrigin(name, snapshot);
         });
   }
 
-  private void addOrigin(String component, SavedStates.Image image) {
-    originsByComponent.put(component, image);
-    sizesByComponent.put(component, image.sizeBytes());
+  private void addOrigin(String component, SavedStates.Snapshot snapshot) {
+    originsByComponent.put(component, snapshot);
+    sizesByComponent.put(component, snapshot.sizeBytes());
   }
 
   private static Set<String> getComponentNames(Network network) {

@@ -16,11 +16,13 @@ import java.util.Set;
  */
 public record HolderSelector(
     Topology topology, Observation observation, Collection<String> drainedNodes) {
-  /** Adds holders to {@code image} until two are up. The parts of an import get the same ones. */
-  public SavedStates.Image addHolders(SavedStates.Image image) {
-    SavedStateId id = image.id();
-    return image.withHolders(
-        addHolders(image.holders(), id.isRestorePoint() ? id.streamId() : id.tick()));
+  /**
+   * Adds holders to {@code snapshot} until two are up. The parts of an import get the same ones.
+   */
+  public SavedStates.Snapshot addHolders(SavedStates.Snapshot snapshot) {
+    SavedStateId id = snapshot.id();
+    return snapshot.withHolders(
+        addHolders(snapshot.holders(), id.isRestorePoint() ? id.streamId() : id.tick()));
   }
 
   /** Returns {@code holders} and those that they lack. {@code rotation} spreads the choice. */

@@ -194,10 +194,11 @@ public final class Layout {
   }
 
   /**
-   * Returns the image from which {@code component} replays, or null if that is its initial state.
+   * Returns the snapshot from which {@code component} replays, or null if that is its initial
+   * state.
    */
-  public TransferMessage.@Nullable Selector findBaseImage(DeployedComponent component) {
-    return overlap.findBaseImage(component, savedStates.findOrigin(component.streamId()));
+  public TransferMessage.@Nullable Selector findBaseSnapshot(DeployedComponent component) {
+    return overlap.findBaseSnapshot(component, savedStates.findOrigin(component.streamId()));
   }
 
   /** Returns on how many workers' disks a state must be before anything depends on it. */

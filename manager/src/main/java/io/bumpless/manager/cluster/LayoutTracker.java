@@ -22,7 +22,7 @@ final class LayoutTracker {
   private final Topology topology;
   private final Duration checkpointInterval;
 
-  /** Only {@link Scheduler.Lane#CONTROL} uses it. */
+  /** Only {@link Scheduler.Executor#CONTROL} uses it. */
   private final AssignmentBuilder assignments;
 
   private @Nullable Layout layout;
@@ -48,7 +48,7 @@ final class LayoutTracker {
       isDeriving = true;
       Layout previous = layout;
       scheduler.submit(
-          Scheduler.Lane.CONTROL,
+          Scheduler.Executor.CONTROL,
           () -> deriveLayout(desired, previous),
           derived -> {
             isDeriving = false;
@@ -61,7 +61,8 @@ final class LayoutTracker {
 
   /** Passes on the whole assignment of {@code node} as of the last layout before that call. */
   void encodeAssignment(Topology.Node node, Consumer<byte[]> onEncoded) {
-    scheduler.submit(Scheduler.Lane.CONTROL, () -> assignments.encodeAssignment(node), onEncoded);
+    scheduler.submit(
+        Scheduler.Executor.CONTROL, () -> assignments.encodeAssignment(node), onEncoded);
   }
 
   private Derived deriveLayout(DesiredState desired, @Nullable Layout previous) {

@@ -65,7 +65,7 @@ public record Observation(
   public boolean canReplaceFormerHost(String worker, DeployedComponent component) {
     return isCaughtUp(worker, component.streamId())
         && checks.isReachableAsTarget(worker)
-        && checks.hasBaseImage(requireNonNull(workers.get(worker)), component);
+        && checks.hasBaseSnapshot(requireNonNull(workers.get(worker)), component);
   }
 
   /** Returns true if that replica was found wrong, and has no other state yet. */
@@ -92,15 +92,16 @@ public record Observation(
   }
 
   /**
-   * Returns the digest of the selected image, of one tick, on each of {@code holders} that is up
+   * Returns the digest of the selected snapshot, of one tick, on each of {@code holders} that is up
    * and has fsynced it.
    */
-  public List<Integer> listDigests(Collection<String> holders, TransferMessage.Selector image) {
+  public List<Integer> listDigests(Collection<String> holders, TransferMessage.Selector snapshot) {
     return holders.stream()
         .filter(currentNodes::contains)
         .flatMap(holder -> Stream.ofNullable(workers.get(holder)))
-        .flatMap(status -> Stream.ofNullable(status.findDigest(image.streamId(), image.minTick())))
-        .filter(image::acceptsDigest)
+        .flatMap(
+            status -> Stream.ofNullable(status.findDigest(snapshot.streamId(), snapshot.minTick())))
+        .filter(snapshot::acceptsDigest)
         .toList();
   }
 

@@ -104,17 +104,17 @@ public final class ReplicaChecks {
   }
 
   /** Returns true if that worker's disk has the state from which {@code component} replays. */
-  boolean hasBaseImage(WorkerReport.Status worker, DeployedComponent component) {
+  boolean hasBaseSnapshot(WorkerReport.Status worker, DeployedComponent component) {
     if (layout == null || !worker.replicas().isDiskVerified()) {
       return false;
     }
-    TransferMessage.Selector image =
-        layout.findBaseImage(layout.getOverlap().getComponent(component.streamId()));
-    if (image == null) {
+    TransferMessage.Selector snapshot =
+        layout.findBaseSnapshot(layout.getOverlap().getComponent(component.streamId()));
+    if (snapshot == null) {
       return true;
     }
-    Integer digest = worker.findDigest(image.streamId(), image.minTick());
-    return digest != null && image.acceptsDigest(digest);
+    Integer digest = worker.findDigest(snapshot.streamId(), snapshot.minTick());
+    return digest != null && snapshot.acceptsDigest(digest);
   }
 
   /**

@@ -29,7 +29,7 @@ public final class SavedStateLayout {
    *     null
    */
   public record Entry(
-      String description, SavedStates.Image image, @Nullable DeployedComponent source) {}
+      String description, SavedStates.Snapshot snapshot, @Nullable DeployedComponent source) {}
 
   private final Deployment deployment;
   private final Deployment overlap;
@@ -43,19 +43,20 @@ public final class SavedStateLayout {
     SavedStates saved = desired.savedStates();
     for (SavedStates.Import stored : saved.imports()) {
       stored
-          .listImages()
-          .forEach(image -> addEntry("imported state " + stored.request().id(), image));
+          .listSnapshots()
+          .forEach(snapshot -> addEntry("imported state " + stored.request().id(), snapshot));
     }
     for (SavedStates.RestorePoint point : saved.restorePoints()) {
       point
-          .imagesByComponent()
+          .snapshotsByComponent()
           .forEach(
-              (name, image) ->
-                  addEntry("the state of " + name + " before change " + point.changeId(), image));
+              (name, snapshot) ->
+                  addEntry(
+                      "the state of " + name + " before change " + point.changeId(), snapshot));
     }
     saved.pendingRestorePoints().stream()
         .filter(point -> desired.findTransition(point.changeId()) != null)
-        .forEach(point -> point.imagesByComponent().values().forEach(this::addImage));
+        .forEach(point -> point.snapshotsByComponent().values().forEach(this::addSnapshot));
     saved.originsByStream().forEach(this::addOrigin);
   }
 
@@ -65,15 +66,15 @@ public final class SavedStateLayout {
   }
 
   /** Returns the restore points whose source is {@code component}, oldest first. */
-  public List<SavedStates.Image> listRestorePoints(DeployedComponent component) {
+  public List<SavedStates.Snapshot> listRestorePoints(DeployedComponent component) {
     return component.revisions().size() == 1
         ? List.of()
         : component.revisions().stream()
             .skip(1)
             .map(revision -> SavedStateId.ofRestorePoint(component.streamId(), revision.epoch()))
             .flatMap(id -> Stream.ofNullable(entriesById.get(id)))
-            .map(Entry::image)
-            .filter(image -> !image.isDiscarded())
+            .map(Entry::snapshot)
+            .filter(snapshot -> !snapshot.isDiscarded())
             .toList();
   }
 
@@ -88,13 +89,14 @@ public final class SavedStateLayout {
   }
 
   /**
-   * Returns true if a once complete image cannot be computed again, and all holders report no copy.
+   * Returns true if a once complete snapshot cannot be computed again, and all holders report no
+   * copy.
    */
   public boolean isLost(SavedStateId id, Observation observation) {
     Entry entry = entriesById.get(id);
     return entry != null
         && entry.source() == null
-        && entry.image().digest() != null
+        && entry.snapshot().digest() != null
         && hasNoCopy(id, observation);
   }
 
@@ -109,14 +111,14 @@ public final class SavedStateLayout {
   }
 
   /** Returns each saved state with its holders. */
-  public List<WorkerAssignment.StoredImage> listStoredImages() {
-    List<WorkerAssignment.StoredImage> images = new ArrayList<>();
+  public List<WorkerAssignment.SavedStatePlan> listStoredSnapshots() {
+    List<WorkerAssignment.SavedStatePlan> snapshots = new ArrayList<>();
     holdersById.forEach(
         (id, holders) ->
-            images.add(
-                new WorkerAssignment.StoredImage(
+            snapshots.add(
+                new WorkerAssignment.SavedStatePlan(
                     id.createSelector(findDigest(id)), List.copyOf(holders))));
-    return images;
+    return snapshots;
   }
 
   /** Returns the components whose origin differs from that in {@code other}. */
@@ -128,23 +130,24 @@ public final class SavedStateLayout {
 
   private @Nullable Integer findDigest(SavedStateId id) {
     Entry entry = entriesById.get(id);
-    return entry == null ? null : entry.image().digest();
+    return entry == null ? null : entry.snapshot().digest();
   }
 
   /**
    * Until its first cut a component recovers from its origin, so its own workers store that too.
    */
-  private void addOrigin(int streamId, SavedStates.Image image) {
+  private void addOrigin(int streamId, SavedStates.Snapshot snapshot) {
     DeployedComponent component = overlap.components().get(streamId);
     if (component == null || !overlap.hasNoCheckpoint(component)) {
       return;
     }
-    SavedStateId id = image.id();
-    // An earlier release may have restored an image that its migration has discarded since.
-    entriesById.computeIfPresent(id, (_, entry) -> entry.image().isDiscarded() ? null : entry);
-    addEntry("the saved state of " + component.spec().name(), image);
+    SavedStateId id = snapshot.id();
+    // An earlier release may have restored a snapshot that its migration has discarded since.
+    entriesById.computeIfPresent(id, (_, entry) -> entry.snapshot().isDiscarded() ? null : entry);
+    addEntry("the saved state of " + component.spec().name(), snapshot);
     addHolders(id, component.hosting().getHolders());
-    // Until the digest is logged, the selector's range is empty, so that no worker loads the image.
+    // Until the digest is logged, the selector's range is empty, so that no worker loads the
+    // snapshot.
     Integer digest = findDigest(id);
     originsByStream.put(
         streamId,
@@ -152,18 +155,18 @@ public final class SavedStateLayout {
             id.streamId(), id.tick(), id.tick() - (digest == null ? 1 : 0), digest));
   }
 
-  private void addEntry(String description, SavedStates.Image image) {
+  private void addEntry(String description, SavedStates.Snapshot snapshot) {
     entriesById.putIfAbsent(
-        image.id(), new Entry(description, image, findSource(deployment, image)));
-    addImage(image);
+        snapshot.id(), new Entry(description, snapshot, findSource(deployment, snapshot)));
+    addSnapshot(snapshot);
   }
 
   /** The replicas that compute a restore point may have moved since its change was planned. */
-  private void addImage(SavedStates.Image image) {
-    addHolders(image.id(), image.holders());
-    DeployedComponent source = findSource(overlap, image);
-    if (source != null && image.digest() == null) {
-      addHolders(image.id(), source.hosting().getHolders());
+  private void addSnapshot(SavedStates.Snapshot snapshot) {
+    addHolders(snapshot.id(), snapshot.holders());
+    DeployedComponent source = findSource(overlap, snapshot);
+    if (source != null && snapshot.digest() == null) {
+      addHolders(snapshot.id(), source.hosting().getHolders());
     }
   }
 
@@ -172,10 +175,10 @@ public final class SavedStateLayout {
   }
 
   private static @Nullable DeployedComponent findSource(
-      Deployment candidates, SavedStates.Image image) {
-    SavedStateId id = image.id();
+      Deployment candidates, SavedStates.Snapshot snapshot) {
+    SavedStateId id = snapshot.id();
     DeployedComponent component =
-        id.isRestorePoint() && !image.isDiscarded()
+        id.isRestorePoint() && !snapshot.isDiscarded()
             ? candidates.components().get(id.getComponentStreamId())
             : null;
     return component != null && component.revisions().getFirst().epoch() < id.tick()

@@ -32,7 +32,7 @@ final class CandidateRanking {
 
   private record Mark(int streamId, long tick, int hash) {}
 
-  private final Map<Integer, ComponentEvidence> componentsById = new HashMap<>();
+  private final Map<Integer, HaltReports> componentsById = new HashMap<>();
 
   /** The newest hash of each stream on which a delivered value depends. */
   private final Map<Integer, Mark> deliveredMarks;
@@ -43,7 +43,7 @@ final class CandidateRanking {
    */
   private final Map<Integer, Mark> expectedMarks;
 
-  CandidateRanking(List<ComponentEvidence> scope) {
+  CandidateRanking(List<HaltReports> scope) {
     scope.forEach(component -> componentsById.put(component.streamId(), component));
     List<Mark> marks =
         scope.stream()
@@ -55,7 +55,7 @@ final class CandidateRanking {
   }
 
   Candidates rankCandidates(int streamId) {
-    ComponentEvidence component = getComponent(streamId);
+    HaltReports component = getComponent(streamId);
     Hosting hosting = component.hosting();
     Map<String, Integer> digests = component.digests();
     Map<String, ReplicaHistory> histories = component.histories();
@@ -86,7 +86,7 @@ final class CandidateRanking {
         findBindingStep(component));
   }
 
-  private @Nullable Step findBindingStep(ComponentEvidence component) {
+  private @Nullable Step findBindingStep(HaltReports component) {
     Hosting hosting = component.hosting();
     Mark mark = expectedMarks.get(component.streamId());
     if (mark == null) {
@@ -134,8 +134,7 @@ final class CandidateRanking {
   private List<Mark> listInputMarks(ReplicaHistory history, long tick) {
     List<Mark> marks = new ArrayList<>();
     long lastTick = tick;
-    for (ComponentEvidence.Inputs revision :
-        getComponent(history.streamId()).revisions().reversed()) {
+    for (HaltReports.Inputs revision : getComponent(history.streamId()).revisions().reversed()) {
       long firstTick = revision.firstTick();
       Step step = history.findStep(lastTick);
       if (step != null
@@ -170,7 +169,7 @@ final class CandidateRanking {
         .filter(history -> compareHistory(history, mark) == match);
   }
 
-  private ComponentEvidence getComponent(int streamId) {
+  private HaltReports getComponent(int streamId) {
     return requireNonNull(componentsById.get(streamId));
   }
 

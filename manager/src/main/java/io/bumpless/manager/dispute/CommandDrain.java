@@ -1,6 +1,6 @@
 package io.bumpless.manager.dispute;
 
-import io.bumpless.manager.maintenance.Evidence;
+import io.bumpless.manager.maintenance.ReportIndex;
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.Hosting;
 import io.bumpless.manager.state.Region;
@@ -19,17 +19,17 @@ import java.util.stream.Stream;
  * A gateway that has failed since may have delivered any of those, so no selection may make one
  * absent.
  */
-record CommandDrain(Evidence evidence, Region region, DeployedComponent component) {
+record CommandDrain(ReportIndex reports, Region region, DeployedComponent component) {
 
   /** Returns true if a majority of each commanded group has them, or can take no further one. */
   boolean isComplete() {
-    List<GroupPlan> groups = evidence.listCommandGroups(region, component);
+    List<GroupPlan> groups = reports.listCommandGroups(region, component);
     long agreedTick = groups.isEmpty() ? 0 : findAgreedTick();
     return groups.stream()
         .allMatch(
             group -> {
               long tick = findLastCommandTick(group, agreedTick);
-              return evidence.observation.getMembers(group).entrySet().stream()
+              return reports.observation.getMembers(group).entrySet().stream()
                       .filter(member -> hasCommands(member.getKey(), member.getValue(), tick))
                       .count()
                   >= group.getMajorityCount();
@@ -38,8 +38,8 @@ record CommandDrain(Evidence evidence, Region region, DeployedComponent componen
 
   /** Returns the tick of the newest step that a quorum shares, or 0. */
   private long findAgreedTick() {
-    Hosting hosting = evidence.getOverlapHosting(component);
-    Map<String, ReplicaHistory> histories = evidence.getHistories(component.streamId());
+    Hosting hosting = reports.getOverlapHosting(component);
+    Map<String, ReplicaHistory> histories = reports.getHistories(component.streamId());
     // Where the first copy counts, the rest of two differing histories must not be delivered.
     int minCopyCount = hosting.createRoute(false, 0).hasUnvotedReplicas() ? 2 : 1;
     return histories.values().stream()
@@ -87,8 +87,8 @@ record CommandDrain(Evidence evidence, Region region, DeployedComponent componen
 
   private boolean hasCommands(String gateway, GatewayReport.GroupStatus status, long tick) {
     return status.resultTick() >= tick
-        || evidence.getDisputedTicks(component).getOrDefault(gateway, Long.MAX_VALUE) <= tick
-        || evidence.getDeliveries(component, gateway).stream()
+        || reports.getDisputedTicks(component).getOrDefault(gateway, Long.MAX_VALUE) <= tick
+        || reports.getDeliveries(component, gateway).stream()
             .filter(delivery -> delivery.groupId() == status.groupId())
             .mapToLong(StreamReport.Delivery::tick)
             .anyMatch(deliveredTick -> deliveredTick >= tick);

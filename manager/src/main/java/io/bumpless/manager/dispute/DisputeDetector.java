@@ -1,7 +1,7 @@
 package io.bumpless.manager.dispute;
 
 import io.bumpless.manager.cluster.Observation;
-import io.bumpless.manager.maintenance.Evidence;
+import io.bumpless.manager.maintenance.ReportIndex;
 import io.bumpless.manager.maintenance.RestorePointVote;
 import io.bumpless.manager.maintenance.SnapshotVote;
 import io.bumpless.manager.state.DeployedComponent;
@@ -26,7 +26,7 @@ final class DisputeDetector {
   /** The components for which {@code tick} has no quorum. The cause may be upstream of them. */
   record Report(long tick, List<DeployedComponent> components) {}
 
-  private final Evidence evidence;
+  private final ReportIndex reports;
   private final Observation observation;
   private final Region region;
   private final List<DeployedComponent> components;
@@ -36,13 +36,13 @@ final class DisputeDetector {
 
   private final NavigableMap<Long, List<DeployedComponent>> componentsByTick = new TreeMap<>();
 
-  DisputeDetector(Evidence evidence, Region region, List<DeployedComponent> components) {
+  DisputeDetector(ReportIndex reports, Region region, List<DeployedComponent> components) {
     this.region = region;
-    this.evidence = evidence;
+    this.reports = reports;
     this.components = components;
-    observation = evidence.observation;
+    observation = reports.observation;
     for (DeployedComponent component : components) {
-      evidence
+      reports
           .getDisputedTicks(component)
           .forEach(
               (node, tick) -> {
@@ -62,7 +62,7 @@ final class DisputeDetector {
     if (includesSnapshots) {
       for (DeployedComponent component : components) {
         addDispute(findDisputedSnapshotTick(component), component);
-        addDispute(RestorePointVote.findDisputedTick(evidence, component), component);
+        addDispute(RestorePointVote.findDisputedTick(reports, component), component);
       }
     }
     var first = componentsByTick.firstEntry();
@@ -88,7 +88,7 @@ final class DisputeDetector {
   }
 
   private boolean isStalled(GatewayAssignment.GroupPlan group) {
-    Timing timing = evidence.layout.getDesired().getTiming();
+    Timing timing = reports.layout.getDesired().getTiming();
     Collection<GatewayReport.GroupStatus> members = observation.getMembers(group).values();
     return !members.isEmpty()
         && members.stream()
@@ -107,14 +107,14 @@ final class DisputeDetector {
    * equal.
    */
   private long findDisputedSnapshotTick(DeployedComponent component) {
-    Hosting hosting = evidence.getOverlapHosting(component);
+    Hosting hosting = reports.getOverlapHosting(component);
     for (long tick :
-        evidence
+        reports
             .snapshots
             .getTicks(component.streamId())
             .tailSet(component.cutTick(), false)
             .descendingSet()) {
-      Map<String, Integer> digests = evidence.snapshots.getDigests(component.streamId(), tick);
+      Map<String, Integer> digests = reports.snapshots.getDigests(component.streamId(), tick);
       if (digests.size() < 2) {
         continue;
       }

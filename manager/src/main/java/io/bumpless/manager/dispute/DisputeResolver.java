@@ -3,7 +3,7 @@ package io.bumpless.manager.dispute;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.manager.cluster.Observation;
-import io.bumpless.manager.maintenance.Evidence;
+import io.bumpless.manager.maintenance.ReportIndex;
 import io.bumpless.manager.maintenance.Resolution;
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.Hosting;
@@ -38,7 +38,7 @@ public final class DisputeResolver {
   /** A position that is further ahead of the gateways' reports is the result of a corrupt frame. */
   private static final long MAX_REPORT_SKEW_US = 2_000_000;
 
-  private final Evidence evidence;
+  private final ReportIndex reports;
   private final Observation observation;
   private final Region region;
   private final RegionGraph graph;
@@ -50,16 +50,19 @@ public final class DisputeResolver {
   private final DisputeDetector.@Nullable Report report;
 
   public DisputeResolver(
-      Evidence evidence, Region region, List<DeployedComponent> components, Resolution resolution) {
-    this.evidence = evidence;
+      ReportIndex reports,
+      Region region,
+      List<DeployedComponent> components,
+      Resolution resolution) {
+    this.reports = reports;
     this.region = region;
     this.resolution = resolution;
-    observation = evidence.observation;
+    observation = reports.observation;
     graph = new RegionGraph(components);
     scope = components.stream().filter(DisputeResolver::isFenced).toList();
     report =
         new DisputeDetector(
-                evidence,
+                reports,
                 region,
                 components.stream().filter(component -> !isFenced(component)).toList())
             .findDispute(scope.isEmpty());
@@ -75,7 +78,7 @@ public final class DisputeResolver {
    */
   public void advanceDispute() {
     List<DeployedComponent> failed =
-        new UnrunnableSteps(evidence, region, resolution).failSteps(graph.components);
+        new UnrunnableSteps(reports, region, resolution).failSteps(graph.components);
     List<DeployedComponent> stopped =
         graph.components.stream()
             .filter(component -> component.trust().dispute() instanceof Dispute.Stopped)
@@ -143,19 +146,18 @@ public final class DisputeResolver {
             .allMatch(
                 component ->
                     hasPositions(component)
-                        && new CommandDrain(evidence, region, component).isComplete())) {
+                        && new CommandDrain(reports, region, component).isComplete())) {
       stopComponents(stopped, new Dispute.Stopping(draining.tick(), true));
     }
   }
 
   private boolean hasDifferingReplicas(DeployedComponent component, long tick) {
     Stream<Integer> hashes =
-        evidence.getHistories(component.streamId()).values().stream()
+        reports.getHistories(component.streamId()).values().stream()
             .flatMap(history -> Stream.ofNullable(history.findStep(tick)))
             .map(Step::hash);
     return hashes.distinct().count() > 1
-        || Set.copyOf(evidence.snapshots.getDigests(component.streamId(), tick).values()).size()
-            > 1;
+        || Set.copyOf(reports.snapshots.getDigests(component.streamId(), tick).values()).size() > 1;
   }
 
   private void advanceFencedDispute(Dispute.Fenced dispute) {
@@ -192,14 +194,14 @@ public final class DisputeResolver {
       stopComponents(scope, stopping);
       return;
     }
-    if (!evidence.hasGatewayReports(region) || !scope.stream().allMatch(this::hasPositions)) {
+    if (!reports.hasGatewayReports(region) || !scope.stream().allMatch(this::hasPositions)) {
       return;
     }
     long sealedTick = findSealedTick();
     long maxTick = sealedTick + countTicks(MAX_REPORT_SKEW_US);
     long computedTick =
         scope.stream()
-            .flatMap(component -> evidence.getHistories(component.streamId()).values().stream())
+            .flatMap(component -> reports.getHistories(component.streamId()).values().stream())
             .mapToLong(ReplicaHistory::lastTick)
             .filter(tick -> tick <= maxTick)
             .reduce(sealedTick, Math::max);
@@ -213,7 +215,7 @@ public final class DisputeResolver {
   }
 
   private void rankCandidates(Dispute.Halting halting) {
-    if (!evidence.hasGatewayReports(region)
+    if (!reports.hasGatewayReports(region)
         || !scope.stream().allMatch(component -> hasCandidates(component, halting.candidateTick()))
         || isDeliveredHistoryUnknown()) {
       return;
@@ -221,9 +223,7 @@ public final class DisputeResolver {
     CandidateRanking ranking =
         new CandidateRanking(
             scope.stream()
-                .map(
-                    component ->
-                        ComponentEvidence.collect(evidence, component, halting.candidateTick()))
+                .map(component -> HaltReports.collect(reports, component, halting.candidateTick()))
                 .toList());
     if (halting.isReproducible()) {
       recomputeScope(
@@ -242,16 +242,16 @@ public final class DisputeResolver {
   }
 
   private boolean hasCandidates(DeployedComponent component, long candidateTick) {
-    if (evidence.getDeployment().findRevisionAt(component, candidateTick) == null) {
+    if (reports.getDeployment().findRevisionAt(component, candidateTick) == null) {
       return true;
     }
     Set<String> writers =
-        evidence.snapshots.getDigests(component.streamId(), candidateTick).keySet();
-    Map<String, ReplicaHistory> histories = evidence.getHistories(component.streamId());
+        reports.snapshots.getDigests(component.streamId(), candidateTick).keySet();
+    Map<String, ReplicaHistory> histories = reports.getHistories(component.streamId());
     Predicate<String> isExcused =
         host ->
             !observation.isUp(host)
-                || evidence.isLost(host, component)
+                || reports.isLost(host, component)
                 || (histories.containsKey(host) && histories.get(host).lastTick() > candidateTick);
     Hosting hosting = component.hosting();
     boolean isOverdue = findSealedTick() - candidateTick > countTicks(CANDIDATE_TIMEOUT_US);
@@ -264,11 +264,11 @@ public final class DisputeResolver {
   private boolean isDeliveredHistoryUnknown() {
     return !region.groups().stream()
             .flatMap(group -> group.gateways().stream())
-            .allMatch(evidence::isCurrentOrLost)
+            .allMatch(reports::isCurrentOrLost)
         && !scope.stream()
             .allMatch(
                 component ->
-                    evidence
+                    reports
                         .getHistories(component.streamId())
                         .keySet()
                         .containsAll(component.hosting().hosts()));
@@ -277,7 +277,7 @@ public final class DisputeResolver {
   private void judgeRecomputation(Dispute.Recomputing dispute) {
     List<RecomputationVote> unconfirmed =
         scope.stream()
-            .map(component -> new RecomputationVote(evidence, component))
+            .map(component -> new RecomputationVote(reports, component))
             .filter(vote -> vote.verdict != RecomputationVote.Verdict.CONFIRMED)
             .toList();
     if (unconfirmed.isEmpty()) {
@@ -361,14 +361,14 @@ public final class DisputeResolver {
 
   /** Recomputing discards the running states, so each must be recoverable without them. */
   private void recomputeScope(Function<DeployedComponent, Dispute.Recomputing> getState) {
-    if (scope.stream().allMatch(evidence::hasBaseImage)) {
+    if (scope.stream().allMatch(reports::hasBaseSnapshot)) {
       for (DeployedComponent component : scope) {
         resolution.updateDisputes(
             component,
             disputes ->
                 disputes
                     .withState(getState.apply(component))
-                    .withRestart(evidence.getNextGeneration()));
+                    .withRestart(reports.getNextGeneration()));
       }
       describeScope(
           Resolution.Kind.RECOMPUTATION_STARTED, "recomputing %s from the last checkpoint");
@@ -390,7 +390,7 @@ public final class DisputeResolver {
     for (DeployedComponent component : graph.addConsumers(origins)) {
       resolution.updateDisputes(
           component,
-          disputes -> disputes.withState(stopping).withFence(evidence.getNextGeneration()));
+          disputes -> disputes.withState(stopping).withFence(reports.getNextGeneration()));
       resolution.describe(
           Resolution.Kind.COMPONENTS_FENCED, "stopping the outputs of %s", component.spec().name());
     }
@@ -405,7 +405,7 @@ public final class DisputeResolver {
   }
 
   private StateSelection createSelection() {
-    return new StateSelection(evidence, region, scope, resolution);
+    return new StateSelection(reports, region, scope, resolution);
   }
 
   private boolean areRunningHostsCurrent(DeployedComponent component) {
@@ -416,16 +416,16 @@ public final class DisputeResolver {
 
   private boolean hasPositions(DeployedComponent component) {
     return areRunningHostsCurrent(component)
-        && component.hosting().hasQuorum(evidence.getHistories(component.streamId())::containsKey);
+        && component.hosting().hasQuorum(reports.getHistories(component.streamId())::containsKey);
   }
 
   private long countTicks(long durationUs) {
-    return evidence.layout.getDesired().getTiming().countTicks(durationUs);
+    return reports.layout.getDesired().getTiming().countTicks(durationUs);
   }
 
   private long findDeliveredTick() {
     return region.groups().stream()
-        .mapToLong(evidence::getMajorityResultTick)
+        .mapToLong(reports::getMajorityResultTick)
         .filter(tick -> tick > 0)
         .min()
         .orElse(1);

@@ -2,7 +2,7 @@ package io.bumpless.manager.dispute;
 
 import static java.util.Objects.requireNonNull;
 
-import io.bumpless.manager.maintenance.Evidence;
+import io.bumpless.manager.maintenance.ReportIndex;
 import io.bumpless.manager.maintenance.RestorePointVote;
 import io.bumpless.manager.maintenance.SnapshotVote;
 import io.bumpless.manager.state.DeployedComponent;
@@ -38,21 +38,21 @@ final class RecomputationVote {
 
   final DeployedComponent component;
   final Verdict verdict;
-  private final Evidence evidence;
+  private final ReportIndex reports;
   private final Hosting hosting;
   private final Dispute.Recomputing dispute;
   private final Map<String, ReplicaHistory> histories = new TreeMap<>();
   private final Map<String, Integer> votes = new TreeMap<>();
 
-  RecomputationVote(Evidence evidence, DeployedComponent component) {
-    this.evidence = evidence;
+  RecomputationVote(ReportIndex reports, DeployedComponent component) {
+    this.reports = reports;
     this.component = component;
     dispute = (Dispute.Recomputing) requireNonNull(component.trust().dispute());
-    hosting = evidence.getOverlapHosting(component);
+    hosting = reports.getOverlapHosting(component);
     long haltTick = dispute.getHaltTick();
-    boolean hasState = evidence.getDeployment().findRevisionAt(component, haltTick) != null;
-    Map<String, Integer> digests = evidence.snapshots.getDigests(component.streamId(), haltTick);
-    evidence
+    boolean hasState = reports.getDeployment().findRevisionAt(component, haltTick) != null;
+    Map<String, Integer> digests = reports.snapshots.getDigests(component.streamId(), haltTick);
+    reports
         .getHistories(component.streamId())
         .forEach(
             (host, history) -> {
@@ -89,7 +89,7 @@ final class RecomputationVote {
         && !Objects.equals(revision.definition(), component.revisions().getLast().definition())
         && hosting.hosts().stream()
             .filter(host -> !votes.containsKey(host))
-            .allMatch(host -> evidence.isLost(host, component));
+            .allMatch(host -> reports.isLost(host, component));
   }
 
   /**
@@ -97,7 +97,7 @@ final class RecomputationVote {
    * have differed continues, and is failed if it differs again.
    */
   long findFailedEpoch() {
-    Deployment deployment = evidence.getDeployment();
+    Deployment deployment = reports.getDeployment();
     Revision revision = deployment.findRevisionAt(component, dispute.candidateTick());
     if (revision == null || deployment.isFailedAt(component, dispute.candidateTick())) {
       return 0;
@@ -105,7 +105,7 @@ final class RecomputationVote {
     boolean hasAgreedStart =
         revision.epoch() == component.creationEpoch()
             || deployment.getActivationTick(revision.epoch()) <= component.cutTick() + 1
-            || RestorePointVote.isStateAgreed(evidence, component, revision.epoch());
+            || RestorePointVote.isStateAgreed(reports, component, revision.epoch());
     return hasAgreedStart ? revision.epoch() : 0;
   }
 
@@ -119,8 +119,8 @@ final class RecomputationVote {
                 .allMatch(
                     host ->
                         votes.containsKey(host)
-                            || !evidence.observation.isUp(host)
-                            || evidence.isLost(host, component));
+                            || !reports.observation.isUp(host)
+                            || reports.isLost(host, component));
     boolean isUnvoted = hosting.createRoute(false, 0).hasUnvotedReplicas();
     if (SnapshotVote.isAgreed(hosting, votes)) {
       return isUnvoted && !isComplete
@@ -159,7 +159,7 @@ final class RecomputationVote {
 
   /** Returns the last revision that steps after the cut and by the halt tick, or null. */
   private @Nullable Revision findLastRevision() {
-    Deployment deployment = evidence.getDeployment();
+    Deployment deployment = reports.getDeployment();
     long tick =
         component.isRemoved()
             ? Math.min(

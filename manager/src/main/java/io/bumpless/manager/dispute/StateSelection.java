@@ -3,7 +3,7 @@ package io.bumpless.manager.dispute;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.manager.cluster.Observation;
-import io.bumpless.manager.maintenance.Evidence;
+import io.bumpless.manager.maintenance.ReportIndex;
 import io.bumpless.manager.maintenance.Resolution;
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.Hosting;
@@ -26,19 +26,19 @@ import java.util.stream.LongStream;
  * once each is on two disks.
  */
 final class StateSelection {
-  private final Evidence evidence;
+  private final ReportIndex reports;
   private final Observation observation;
   private final Region region;
   private final List<DeployedComponent> scope;
   private final Resolution resolution;
 
   StateSelection(
-      Evidence evidence, Region region, List<DeployedComponent> scope, Resolution resolution) {
-    this.evidence = evidence;
+      ReportIndex reports, Region region, List<DeployedComponent> scope, Resolution resolution) {
+    this.reports = reports;
     this.region = region;
     this.scope = scope;
     this.resolution = resolution;
-    observation = evidence.observation;
+    observation = reports.observation;
   }
 
   /**
@@ -55,15 +55,15 @@ final class StateSelection {
       Integer digest =
           candidates.digests().stream()
               .filter(
-                  evidence.snapshots.getDigests(component.streamId(), planned.candidateTick())
+                  reports.snapshots.getDigests(component.streamId(), planned.candidateTick())
                       ::containsValue)
               .findFirst()
               .orElse(null);
       boolean isMissing = digest == null && !candidates.digests().isEmpty();
       boolean isWorse = !candidates.continuesHistory(digest) && !candidates.hasLostHistory();
       if ((isMissing || isWorse)
-          && !evidence.getOverlapHosting(component).getHolders().stream()
-              .allMatch(evidence::isCurrentOrLost)) {
+          && !reports.getOverlapHosting(component).getHolders().stream()
+              .allMatch(reports::isCurrentOrLost)) {
         // A holder that restarts may have the delivered history.
         return true;
       }
@@ -97,11 +97,10 @@ final class StateSelection {
       return true;
     }
     if (scope.stream()
-        .anyMatch(
-            component -> countCopies(component, evidence.getOverlapHosting(component)) == 0)) {
+        .anyMatch(component -> countCopies(component, reports.getOverlapHosting(component)) == 0)) {
       return selectCandidates(StateSelection::getSelected);
     }
-    if (scope.stream().allMatch(this::isDurable) && evidence.hasGatewayReports(region)) {
+    if (scope.stream().allMatch(this::isDurable) && reports.hasGatewayReports(region)) {
       List<DeployedComponent> rewritten =
           scope.stream()
               .filter(
@@ -109,7 +108,7 @@ final class StateSelection {
                       !getSelected(component)
                               .candidates()
                               .continuesHistory(getSelected(component).digest())
-                          && !evidence
+                          && !reports
                               .getDeployment()
                               .isFailedAt(component, getSelected(component).candidateTick()))
               .toList();
@@ -140,8 +139,8 @@ final class StateSelection {
     List<CommandGap> gaps = listGaps(component, tick);
     resolution.updateDisputes(
         component,
-        disputes -> disputes.withRestart(evidence.getNextGeneration()).finishDispute(tick, gaps));
-    if (evidence.getDeployment().getActivationTick(component.revisions().getFirst().epoch())
+        disputes -> disputes.withRestart(reports.getNextGeneration()).finishDispute(tick, gaps));
+    if (reports.getDeployment().getActivationTick(component.revisions().getFirst().epoch())
         <= tick) {
       resolution.setCut(component, tick, selected.digest());
     }
@@ -167,10 +166,10 @@ final class StateSelection {
   /** A gateway that lacks an earlier command takes it from the peer that has delivered it. */
   private List<CommandGap> listGaps(DeployedComponent component, long lastTick) {
     List<CommandGap> gaps = new ArrayList<>();
-    for (GroupPlan group : evidence.listCommandGroups(region, component)) {
+    for (GroupPlan group : reports.listCommandGroups(region, component)) {
       long deliveredTick =
           LongStream.concat(
-                  evidence.getDeliveries(component).stream()
+                  reports.getDeliveries(component).stream()
                       .filter(delivery -> delivery.groupId() == group.groupId())
                       .mapToLong(StreamReport.Delivery::tick),
                   observation.getMembers(group).values().stream()
@@ -190,13 +189,13 @@ final class StateSelection {
             .filter(holder -> !observation.lostNodes().contains(holder))
             .count();
     return countCopies(component, component.hosting())
-        >= Math.clamp(holderCount, 1, evidence.layout.getRequiredCopyCount());
+        >= Math.clamp(holderCount, 1, reports.layout.getRequiredCopyCount());
   }
 
   private long countCopies(DeployedComponent component, Hosting hosting) {
     Dispute.Selected selected = getSelected(component);
     Map<String, Integer> digests =
-        evidence.snapshots.getDigests(component.streamId(), selected.candidateTick());
+        reports.snapshots.getDigests(component.streamId(), selected.candidateTick());
     return selected.digest() == null
         ? Long.MAX_VALUE
         : hosting.getHolders().stream()
@@ -205,7 +204,7 @@ final class StateSelection {
   }
 
   private List<String> listRunningHolders(DeployedComponent component) {
-    return evidence.getOverlapHosting(component).getHolders().stream()
+    return reports.getOverlapHosting(component).getHolders().stream()
         .filter(observation::isUp)
         .toList();
   }

@@ -3,7 +3,7 @@ package io.bumpless.manager.dispute;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.manager.cluster.Observation;
-import io.bumpless.manager.maintenance.Evidence;
+import io.bumpless.manager.maintenance.ReportIndex;
 import io.bumpless.manager.maintenance.Resolution;
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.Deployment;
@@ -27,18 +27,18 @@ import java.util.function.Predicate;
  * or their code cannot be loaded.
  */
 final class UnrunnableSteps {
-  private final Evidence evidence;
+  private final ReportIndex reports;
   private final Observation observation;
   private final Deployment deployment;
   private final Region region;
   private final Resolution resolution;
 
-  UnrunnableSteps(Evidence evidence, Region region, Resolution resolution) {
-    this.evidence = evidence;
+  UnrunnableSteps(ReportIndex reports, Region region, Resolution resolution) {
+    this.reports = reports;
     this.region = region;
     this.resolution = resolution;
-    observation = evidence.observation;
-    deployment = evidence.getDeployment();
+    observation = reports.observation;
+    deployment = reports.getDeployment();
   }
 
   /**
@@ -73,19 +73,19 @@ final class UnrunnableSteps {
 
   /** Only a report from every holder shows a loss. One that is down may return with the state. */
   private Optional<ForcedFailure> findLostState(DeployedComponent component) {
-    TransferMessage.Selector image = evidence.layout.findBaseImage(component);
-    Hosting hosting = evidence.getOverlapHosting(component);
+    TransferMessage.Selector snapshot = reports.layout.findBaseSnapshot(component);
+    Hosting hosting = reports.getOverlapHosting(component);
     boolean isLost =
-        image != null
+        snapshot != null
             && !(component.trust().dispute() instanceof Dispute.Selected)
             && hosting.hosts().stream()
-                .allMatch(host -> evidence.isStateless(host, component.streamId()))
+                .allMatch(host -> reports.isStateless(host, component.streamId()))
             && observation.currentNodes().containsAll(hosting.getHolders())
             && observation
                 .currentNodes()
                 .containsAll(
-                    evidence.layout.getSavedStates().getHolders(SavedStateId.ofSelector(image)))
-            && !evidence.hasBaseImage(component);
+                    reports.layout.getSavedStates().getHolders(SavedStateId.ofSelector(snapshot)))
+            && !reports.hasBaseSnapshot(component);
     return isLost
         ? Optional.of(
             new ForcedFailure(
@@ -121,7 +121,7 @@ final class UnrunnableSteps {
    * its version unless the gateways have logged the step's results.
    */
   private Optional<ForcedFailure> findAbandonedCrash(DeployedComponent component) {
-    Map<String, ReplicaReport.Crash> crashes = evidence.getCrashes(component);
+    Map<String, ReplicaReport.Crash> crashes = reports.getCrashes(component);
     return crashes.values().stream()
         .map(ReplicaReport.Crash::tick)
         .sorted()
@@ -159,7 +159,7 @@ final class UnrunnableSteps {
   private void failFirstCrash(DeployedComponent component) {
     Dispute dispute = component.trust().dispute();
     ForcedFailure failure =
-        evidence.getCrashes(component).values().stream()
+        reports.getCrashes(component).values().stream()
             .map(ReplicaReport.Crash::tick)
             .sorted()
             .filter(tick -> isFirstCrash(component, tick))
@@ -199,7 +199,7 @@ final class UnrunnableSteps {
 
   /** The hosts without a vote count too, because they had one before the quorum was lowered. */
   private boolean isFirstCrash(DeployedComponent component, long tick) {
-    Map<String, ReplicaReport.Crash> crashes = evidence.getCrashes(component);
+    Map<String, ReplicaReport.Crash> crashes = reports.getCrashes(component);
     Predicate<String> mayHavePassed =
         host -> {
           ReplicaReport.Crash crash = crashes.get(host);

@@ -61,7 +61,7 @@ public record ComponentHealth(DeployedComponent component, Observation observati
         });
   }
 
-  /** A worker that only archives snapshots may hold the last durable copy, so it counts too. */
+  /** A snapshot replica may hold the last durable copy, so it counts too. */
   Optional<String> findStopRefusal(String node) {
     if (!component.hosting().getHolders().contains(node)
         || hasQuorum(host -> !host.equals(node) && isRecovered(host))) {

@@ -33,7 +33,8 @@ public final class HealthLog {
                 context
                     .environment()
                     .scheduler()
-                    .submit(Scheduler.Lane.BULK, () -> listProblems(health), this::logTransitions);
+                    .submit(
+                        Scheduler.Executor.BULK, () -> listProblems(health), this::logTransitions);
               });
     }
   }

@@ -12,10 +12,10 @@ import java.util.Optional;
 
 /** The health of one import or restore point, as a function of its holders' reports. */
 record SavedStateHealth(SavedStateLayout.Entry entry, Observation observation) {
-  /** Returns the holders that have yet to copy the image from another one. */
+  /** Returns the holders that have yet to copy the snapshot from another one. */
   List<String> listIncompleteHolders() {
-    List<String> holders = entry.image().holders();
-    return entry.image().digest() == null || holders.stream().noneMatch(this::hasCopy)
+    List<String> holders = entry.snapshot().holders();
+    return entry.snapshot().digest() == null || holders.stream().noneMatch(this::hasCopy)
         ? List.of()
         : holders.stream()
             .filter(holder -> observation.currentNodes().contains(holder) && !hasCopy(holder))
@@ -24,11 +24,11 @@ record SavedStateHealth(SavedStateLayout.Entry entry, Observation observation) {
 
   Optional<String> findStopRefusal(String node) {
     DeployedComponent source = entry.source();
-    if (source != null && entry.image().digest() == null) {
+    if (source != null && entry.snapshot().digest() == null) {
       return Optional.of(entry.description() + " is not saved yet")
           .filter(_ -> source.hosting().getHolders().contains(node));
     }
-    List<String> holders = entry.image().holders();
+    List<String> holders = entry.snapshot().holders();
     boolean mayHaveCopy = hasCopy(node) || (holders.contains(node) && !observation.isUp(node));
     return mayHaveCopy
             && holders.stream().noneMatch(holder -> !holder.equals(node) && hasVerifiedCopy(holder))
@@ -42,9 +42,9 @@ record SavedStateHealth(SavedStateLayout.Entry entry, Observation observation) {
   }
 
   private boolean hasCopy(String worker) {
-    SavedStateId id = entry.image().id();
+    SavedStateId id = entry.snapshot().id();
     WorkerReport.Status status = observation.workers().get(worker);
     Integer digest = status == null ? null : status.findDigest(id.streamId(), id.tick());
-    return digest != null && id.createSelector(entry.image().digest()).acceptsDigest(digest);
+    return digest != null && id.createSelector(entry.snapshot().digest()).acceptsDigest(digest);
   }
 }

@@ -27,19 +27,19 @@ import java.util.stream.Stream;
  * cut deletes the source of the restore points before it, so those must be on two disks too.
  */
 final class CutPlanner {
-  private final Evidence evidence;
+  private final ReportIndex reports;
   private final Layout layout;
   private final Deployment deployment;
   private final Observation observation;
   private final SnapshotVote snapshots;
   private final Map<Integer, Long> unreceivedTicksByRegion = new HashMap<>();
 
-  CutPlanner(Evidence evidence) {
-    this.evidence = evidence;
-    layout = evidence.layout;
+  CutPlanner(ReportIndex reports) {
+    this.reports = reports;
+    layout = reports.layout;
     deployment = layout.getDesired().deployment();
-    observation = evidence.observation;
-    snapshots = evidence.snapshots;
+    observation = reports.observation;
+    snapshots = reports.snapshots;
     for (WorkerReport.Status status : observation.workers().values()) {
       for (ReplicaReport.Progress progress : status.replicas().regions()) {
         if (progress.unreceivedTick() != Long.MAX_VALUE) {
@@ -115,7 +115,7 @@ final class CutPlanner {
   private long getResultTick(Region region) {
     return region.groups().stream()
         .mapToLong(
-            group -> Math.min(evidence.getMajorityResultTick(group), findLastAppliedTick(group)))
+            group -> Math.min(reports.getMajorityResultTick(group), findLastAppliedTick(group)))
         .min()
         .orElse(0);
   }
@@ -142,35 +142,36 @@ final class CutPlanner {
   }
 
   /**
-   * Returns the hosting of {@code component} without the archives that {@code cut} does not need.
+   * Returns the hosting of {@code component} without the snapshot replicas that {@code cut} does
+   * not need.
    */
-  Hosting releaseArchives(DeployedComponent component, LogEntry.Cut cut) {
+  Hosting releaseSnapshotReplicas(DeployedComponent component, LogEntry.Cut cut) {
     Hosting hosting = component.hosting();
     Integer digest = cut.digests().get(component.streamId());
     List<String> holders = digest == null ? List.of() : listHolders(component, cut.tick(), digest);
     return holders.size() < layout.getRequiredCopyCount()
         ? hosting
-        : hosting.withArchives(
+        : hosting.withSnapshotReplicas(
             holders.stream()
                 .sorted(
                     Comparator.comparing(
                         holder ->
-                            hosting.archives().contains(holder)
+                            hosting.snapshotReplicas().contains(holder)
                                 && layout.getDesired().drainedNodes().contains(holder)))
                 .limit(layout.getRequiredCopyCount())
-                .filter(hosting.archives()::contains)
+                .filter(hosting.snapshotReplicas()::contains)
                 .toList());
   }
 
   /** Returns the first activation whose restore point is not durable, or {@link Long#MAX_VALUE}. */
   private long findUnsavedActivationTick(DeployedComponent component) {
-    for (SavedStates.Image image : layout.getSavedStates().listRestorePoints(component)) {
-      if (image.digest() == null
+    for (SavedStates.Snapshot snapshot : layout.getSavedStates().listRestorePoints(component)) {
+      if (snapshot.digest() == null
           || observation
-                  .listDigests(image.holders(), image.id().createSelector(image.digest()))
+                  .listDigests(snapshot.holders(), snapshot.id().createSelector(snapshot.digest()))
                   .size()
               < layout.getRequiredCopyCount()) {
-        return deployment.getActivationTick(image.id().tick());
+        return deployment.getActivationTick(snapshot.id().tick());
       }
     }
     return Long.MAX_VALUE;

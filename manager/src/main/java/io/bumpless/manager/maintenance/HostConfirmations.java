@@ -31,8 +31,8 @@ final class HostConfirmations {
     joinTicks = new HashMap<>();
   }
 
-  boolean isConfirmed(Evidence evidence, Region region, DeployedComponent component) {
-    Observation observation = evidence.observation;
+  boolean isConfirmed(ReportIndex reports, Region region, DeployedComponent component) {
+    Observation observation = reports.observation;
     Hosting hosting = component.hosting();
     Join join = new Join(component.streamId(), hosting.hosts());
     Long joinTick = previousJoinTicks.get(join);
@@ -47,7 +47,7 @@ final class HostConfirmations {
     if (hosting.hosts().stream()
         .filter(host -> !hosting.voters().contains(host) && !observation.lostNodes().contains(host))
         .allMatch(observation.currentNodes()::contains)) {
-      long skewTicks = evidence.layout.getDesired().getTiming().countTicks(REPORT_SKEW_US);
+      long skewTicks = reports.layout.getDesired().getTiming().countTicks(REPORT_SKEW_US);
       region.groups().stream()
           .flatMap(group -> observation.getMembers(group).values().stream())
           .mapToLong(GatewayReport.GroupStatus::sealedTick)

@@ -23,12 +23,12 @@ final class IsolatedWorkers {
    * Returns the observation in which they count as lost, until they restart or one of their
    * replicas keeps up again.
    */
-  Observation addToLostNodes(Evidence evidence, long nowNs) {
-    Observation observation = evidence.observation;
+  Observation addToLostNodes(ReportIndex reports, long nowNs) {
+    Observation observation = reports.observation;
     isolations
         .entrySet()
-        .removeIf(entry -> hasEnded(evidence, entry.getKey(), entry.getValue(), nowNs));
-    for (String worker : evidence.findIsolatedWorkers()) {
+        .removeIf(entry -> hasEnded(reports, entry.getKey(), entry.getValue(), nowNs));
+    for (String worker : reports.findIsolatedWorkers()) {
       WorkerReport.Status status = observation.workers().get(worker);
       if (status != null) {
         isolations.put(worker, new Isolation(status.incarnation(), nowNs));
@@ -48,14 +48,14 @@ final class IsolatedWorkers {
   }
 
   private static boolean hasEnded(
-      Evidence evidence, String worker, Isolation isolation, long nowNs) {
-    WorkerReport.Status status = evidence.observation.workers().get(worker);
+      ReportIndex reports, String worker, Isolation isolation, long nowNs) {
+    WorkerReport.Status status = reports.observation.workers().get(worker);
     return nowNs - isolation.lastSeenNs() > EXPIRY_NS
         || (status != null && status.incarnation() != isolation.incarnation())
-        || evidence.getDeployment().components().values().stream()
+        || reports.getDeployment().components().values().stream()
             .anyMatch(
                 component ->
                     component.hosting().targets().contains(worker)
-                        && evidence.observation.isCaughtUp(worker, component.streamId()));
+                        && reports.observation.isCaughtUp(worker, component.streamId()));
   }
 }

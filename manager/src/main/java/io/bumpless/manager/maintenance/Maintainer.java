@@ -95,10 +95,12 @@ public final class Maintainer {
         .environment()
         .scheduler()
         .submit(
-            Scheduler.Lane.BULK,
+            Scheduler.Executor.BULK,
             () ->
                 planRound(
-                    new Evidence(layout, observation, silentLinks), committedGroupIds, allowsCuts),
+                    new ReportIndex(layout, observation, silentLinks),
+                    committedGroupIds,
+                    allowsCuts),
             round -> finishRound(round, layout, observation));
   }
 
@@ -120,19 +122,19 @@ public final class Maintainer {
     return isIdle ? IDLE_INTERVAL_NS : BUSY_INTERVAL_NS;
   }
 
-  private Round planRound(Evidence evidence, Set<Integer> committedGroupIds, boolean allowsCuts) {
+  private Round planRound(ReportIndex reports, Set<Integer> committedGroupIds, boolean allowsCuts) {
 
-    DesiredState desired = evidence.layout.getDesired();
-    Set<Integer> unusualRegionIds = RegionScreen.findUnusualRegionIds(evidence);
+    DesiredState desired = reports.layout.getDesired();
+    Set<Integer> unusualRegionIds = RegionScreen.findUnusualRegionIds(reports);
     Map<Integer, Hosting> hostings =
-        new TreeMap<>(planRepairs(evidence, !unusualRegionIds.isEmpty()));
+        new TreeMap<>(planRepairs(reports, !unusualRegionIds.isEmpty()));
     confirmations.startRound();
     Resolution resolution = new Resolution();
     Resolution postponed = new Resolution();
     boolean hasDispute = false;
-    CutPlanner cutPlanner = new CutPlanner(evidence);
+    CutPlanner cutPlanner = new CutPlanner(reports);
     List<LogEntry.Cut> cuts = new ArrayList<>();
-    for (Region region : evidence.layout.getRegions()) {
+    for (Region region : reports.layout.getRegions()) {
       boolean keepsHosts =
           hostings.isEmpty()
               || region.components().stream()
@@ -144,23 +146,24 @@ public final class Maintainer {
                   .noneMatch(group -> committedGroupIds.contains(group.groupId()));
       boolean isDisputed =
           unusualRegionIds.contains(region.getId())
-              && resolveRegion(evidence, region, resolution, isStable ? resolution : postponed);
+              && resolveRegion(reports, region, resolution, isStable ? resolution : postponed);
       hasDispute |= isDisputed;
       if (allowsCuts && keepsHosts && !isDisputed) {
         for (LogEntry.Cut cut : cutPlanner.findCuts(region)) {
           cuts.add(cut);
           cut.streamIds().stream()
               .map(desired.deployment()::getComponent)
-              .filter(component -> !component.hosting().archives().isEmpty())
+              .filter(component -> !component.hosting().snapshotReplicas().isEmpty())
               .forEach(
                   component ->
                       hostings.put(
-                          component.streamId(), cutPlanner.releaseArchives(component, cut)));
+                          component.streamId(),
+                          cutPlanner.releaseSnapshotReplicas(component, cut)));
         }
       }
     }
-    List<SavedStates.Image> savedImages =
-        new SavedStatePlanner(context.topology(), evidence).planImages();
+    List<SavedStates.Snapshot> savedSnapshots =
+        new SavedStatePlanner(context.topology(), reports).planSnapshots();
     Map<Integer, Hosting> replacedHostings = new TreeMap<>();
     hostings
         .keySet()
@@ -170,22 +173,22 @@ public final class Maintainer {
                     streamId, desired.deployment().getComponent(streamId).hosting()));
     return new Round(
         resolution,
-        new LogEntry.Maintain(desired.version(), hostings, cuts, savedImages, replacedHostings),
+        new LogEntry.Maintain(desired.version(), hostings, cuts, savedSnapshots, replacedHostings),
         !resolution.isEmpty()
             || !postponed.isEmpty()
-            || (hasDispute && !evidence.observation.areAllNodesCurrent()));
+            || (hasDispute && !reports.observation.areAllNodesCurrent()));
   }
 
-  private Map<Integer, Hosting> planRepairs(Evidence evidence, boolean isUnusual) {
-    DesiredState desired = evidence.layout.getDesired();
-    Observation observation = isolatedWorkers.addToLostNodes(evidence, lastRoundNs);
+  private Map<Integer, Hosting> planRepairs(ReportIndex reports, boolean isUnusual) {
+    DesiredState desired = reports.layout.getDesired();
+    Observation observation = isolatedWorkers.addToLostNodes(reports, lastRoundNs);
     Set<String> slowNodes = context.traces().getSlowNodes();
     if (!repairSchedule.startRound(desired, observation, slowNodes, isUnusual, lastRoundNs)) {
       return Map.of();
     }
     Map<Integer, Hosting> hostings =
         new RepairPlanner(context.topology(), observation, desired)
-            .planHostings(evidence.layout, slowNodes, context.repairs());
+            .planHostings(reports.layout, slowNodes, context.repairs());
     if (hostings.isEmpty()) {
       repairSchedule.recordIdleRound();
     }
@@ -194,18 +197,18 @@ public final class Maintainer {
 
   /** Adds what is due in {@code region} to the two resolutions. Returns true if it is disputed. */
   private boolean resolveRegion(
-      Evidence evidence, Region region, Resolution resolution, Resolution disputeResolution) {
-    List<DeployedComponent> components = evidence.listApplied(region);
-    DisputeResolver disputes = new DisputeResolver(evidence, region, components, disputeResolution);
+      ReportIndex reports, Region region, Resolution resolution, Resolution disputeResolution) {
+    List<DeployedComponent> components = reports.listApplied(region);
+    DisputeResolver disputes = new DisputeResolver(reports, region, components, disputeResolution);
     boolean isDisputed = disputes.isDisputed();
     disputes.advanceDispute();
     QuorumResolver.resolve(
-        evidence,
+        reports,
         components,
         isDisputed,
-        component -> confirmations.isConfirmed(evidence, region, component),
+        component -> confirmations.isConfirmed(reports, region, component),
         resolution);
-    components.forEach(component -> FormatOneCuts.recordDigest(evidence, component, resolution));
+    components.forEach(component -> FormatOneCuts.recordDigest(reports, component, resolution));
     return isDisputed;
   }
 
@@ -230,19 +233,21 @@ public final class Maintainer {
       nextCutNs =
           getMonotonicNs() + layout.getCheckpointSchedules().getShortestInterval().toNanos() / 2;
     }
-    for (SavedStates.Image image : maintenance.savedImages()) {
-      if (image.isDiscarded()) {
+    for (SavedStates.Snapshot snapshot : maintenance.savedSnapshots()) {
+      if (snapshot.isDiscarded()) {
         LOGGER.warn(
-            "Discarding the restore point {}: its replicas have no common state", image.id());
+            "Discarding the restore point {}: its replicas have no common state", snapshot.id());
         context.environment().pathCounter().countPath(RarePath.RESTORE_POINT_DISCARDED);
       }
     }
     if (!maintenance.hostings().isEmpty()) {
-      LOGGER.info("Changing the hosts or archives of {} components", maintenance.hostings().size());
+      LOGGER.info(
+          "Changing the hosts or snapshot replicas of {} components",
+          maintenance.hostings().size());
     }
     if (!maintenance.hostings().isEmpty()
         || !maintenance.cuts().isEmpty()
-        || !maintenance.savedImages().isEmpty()) {
+        || !maintenance.savedSnapshots().isEmpty()) {
       context.propose(maintenance);
     }
   }

@@ -18,15 +18,15 @@ final class QuorumResolver {
 
   /** {@code isDisputed} forbids lowering, because the survivor may be the wrong replica. */
   static void resolve(
-      Evidence evidence,
+      ReportIndex reports,
       List<DeployedComponent> components,
       boolean isDisputed,
       Predicate<DeployedComponent> isConfirmed,
       Resolution resolution) {
-    Observation observation = evidence.observation;
+    Observation observation = reports.observation;
     Set<String> crashingHosts = new HashSet<>();
-    components.forEach(component -> crashingHosts.addAll(evidence.getCrashes(component).keySet()));
-    Set<Integer> suspectIndexes = findSuspectIndexes(evidence, components, crashingHosts);
+    components.forEach(component -> crashingHosts.addAll(reports.getCrashes(component).keySet()));
+    Set<Integer> suspectIndexes = findSuspectIndexes(reports, components, crashingHosts);
     for (DeployedComponent component : components) {
       Hosting hosting = component.hosting();
       int streamId = component.streamId();
@@ -34,8 +34,8 @@ final class QuorumResolver {
       Predicate<String> isAlive =
           host ->
               observation.isUp(host)
-                  && !evidence.isCutOff(host, component)
-                  && (!evidence.isStateless(host, streamId) || evidence.hasBaseImage(component));
+                  && !reports.isCutOff(host, component)
+                  && (!reports.isStateless(host, streamId) || reports.hasBaseSnapshot(component));
       boolean isAvailable = hosting.hasQuorum(isAlive);
       // No replica catches up during a dispute. Voters that can end it keep the lower quorum.
       boolean isVoterCrashing =
@@ -55,7 +55,7 @@ final class QuorumResolver {
         restoreQuorum(component, resolution);
       } else if (!isAvailable
           && !isDisputed
-          && !hosting.hasQuorum(isAlive.or(evidence::isHeardOnlyByConsumers))) {
+          && !hosting.hasQuorum(isAlive.or(reports::isHeardOnlyByConsumers))) {
         List<String> survivors =
             hosting.hosts().stream()
                 .filter(isAlive)
@@ -83,13 +83,13 @@ final class QuorumResolver {
    * index.
    */
   private static Set<Integer> findSuspectIndexes(
-      Evidence evidence, List<DeployedComponent> components, Set<String> crashingHosts) {
+      ReportIndex reports, List<DeployedComponent> components, Set<String> crashingHosts) {
     // A step that crashes discards states too, but is not outvoted.
     Set<Integer> indexes = new HashSet<>();
     for (DeployedComponent component : components) {
       for (String host : component.hosting().hosts()) {
-        if (evidence.isSuspect(host, component.streamId())
-            || (evidence.observation.isDiverged(host, component.streamId())
+        if (reports.isSuspect(host, component.streamId())
+            || (reports.observation.isDiverged(host, component.streamId())
                 && !crashingHosts.contains(host))) {
           indexes.add(component.hosting().getReplicaIndex(host));
         }

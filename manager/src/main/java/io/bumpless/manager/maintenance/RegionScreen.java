@@ -23,20 +23,20 @@ final class RegionScreen {
   private final Set<String> unusualNodes = new HashSet<>();
   private final Set<Integer> unusualRegionIds = new HashSet<>();
 
-  private RegionScreen(Evidence evidence) {
-    layout = evidence.layout;
-    observation = evidence.observation;
+  private RegionScreen(ReportIndex reports) {
+    layout = reports.layout;
+    observation = reports.observation;
     layout.getUsedNodes().stream()
         .filter(node -> !observation.isUp(node))
         .forEach(unusualNodes::add);
     observation.gateways().values().forEach(status -> addStreams(status.streams()));
     observation.workers().forEach(this::addWorker);
-    evidence.snapshots.getDifferingStreamIds().forEach(this::addRegionOf);
+    reports.snapshots.getDifferingStreamIds().forEach(this::addRegionOf);
   }
 
-  static Set<Integer> findUnusualRegionIds(Evidence evidence) {
-    RegionScreen screen = new RegionScreen(evidence);
-    return evidence.layout.getRegions().stream()
+  static Set<Integer> findUnusualRegionIds(ReportIndex reports) {
+    RegionScreen screen = new RegionScreen(reports);
+    return reports.layout.getRegions().stream()
         .filter(screen::isUnusual)
         .map(Region::getId)
         .collect(Collectors.toSet());
@@ -79,7 +79,7 @@ final class RegionScreen {
         || (component.cutTick() != 0 && component.trust().cutDigest() == null)
         || !hosting.voters().isEmpty()
         || hosting.hosts().size() != hosting.targets().size()
-        || (hosting.hosts().size() == 1 && hosting.archives().isEmpty())
+        || (hosting.hosts().size() == 1 && hosting.snapshotReplicas().isEmpty())
         || (!unusualNodes.isEmpty() && !Collections.disjoint(unusualNodes, hosting.getHolders()));
   }
 }

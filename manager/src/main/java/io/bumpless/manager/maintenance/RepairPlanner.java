@@ -83,8 +83,8 @@ final class RepairPlanner {
           componentsByHosts
               .computeIfAbsent(List.of(hosting.hosts(), targets), _ -> new ArrayList<>())
               .add(component);
-        } else if (needsArchive(hosting)) {
-          hostings.put(component.streamId(), addArchive(hosting));
+        } else if (needsSnapshotReplica(hosting)) {
+          hostings.put(component.streamId(), addSnapshotReplica(hosting));
         }
       }
       for (List<DeployedComponent> components : componentsByHosts.values()) {
@@ -200,20 +200,20 @@ final class RepairPlanner {
         && !region.isPipelined();
   }
 
-  private boolean needsArchive(Hosting hosting) {
+  private boolean needsSnapshotReplica(Hosting hosting) {
     if (hosting.hosts().size() != 1
-        || hosting.archives().stream().anyMatch(eligibleWorkers::contains)) {
+        || hosting.snapshotReplicas().stream().anyMatch(eligibleWorkers::contains)) {
       return false;
     }
-    List<String> candidates = listArchiveCandidates(hosting.hosts().getFirst());
-    return !candidates.isEmpty() && Collections.disjoint(hosting.archives(), candidates);
+    List<String> candidates = listSnapshotReplicaCandidates(hosting.hosts().getFirst());
+    return !candidates.isEmpty() && Collections.disjoint(hosting.snapshotReplicas(), candidates);
   }
 
   /**
-   * Returns the workers after {@code host}. No cut completes without an archive, so drained workers
-   * count if there are no others.
+   * Returns the workers after {@code host}. No cut completes without a snapshot replica, so drained
+   * workers count if there are no others.
    */
-  private List<String> listArchiveCandidates(String host) {
+  private List<String> listSnapshotReplicaCandidates(String host) {
     boolean hasEligiblePeer = eligibleWorkers.stream().anyMatch(worker -> !worker.equals(host));
     List<String> candidates =
         new ArrayList<>(hasEligiblePeer ? eligibleWorkers : observation.workers().keySet());
@@ -223,15 +223,15 @@ final class RepairPlanner {
   }
 
   /** Takes the next worker after the host, in another zone if there is one. */
-  private Hosting addArchive(Hosting hosting) {
+  private Hosting addSnapshotReplica(Hosting hosting) {
     String host = hosting.hosts().getFirst();
-    List<String> candidates = listArchiveCandidates(host);
-    List<String> archives = new ArrayList<>(hosting.archives());
-    archives.add(
+    List<String> candidates = listSnapshotReplicaCandidates(host);
+    List<String> snapshotReplicas = new ArrayList<>(hosting.snapshotReplicas());
+    snapshotReplicas.add(
         candidates.stream()
             .filter(worker -> !Objects.equals(zonesByNode.get(worker), zonesByNode.get(host)))
             .findFirst()
             .orElse(candidates.getFirst()));
-    return hosting.withArchives(archives);
+    return hosting.withSnapshotReplicas(snapshotReplicas);
   }
 }

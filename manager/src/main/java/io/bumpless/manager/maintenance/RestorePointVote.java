@@ -15,18 +15,18 @@ import java.util.Optional;
  * one before its digest is logged, so each reported digest is a replica's own vote.
  */
 public final class RestorePointVote {
-  private final Evidence evidence;
+  private final ReportIndex reports;
   private final Deployment deployment;
   private final DeployedComponent component;
   private final long stateTick;
   private final Map<String, Integer> digestsByHost = new LinkedHashMap<>();
 
-  RestorePointVote(Evidence evidence, DeployedComponent component, SavedStateId id) {
-    this.evidence = evidence;
+  RestorePointVote(ReportIndex reports, DeployedComponent component, SavedStateId id) {
+    this.reports = reports;
     this.component = component;
-    deployment = evidence.layout.getDesired().deployment();
+    deployment = reports.layout.getDesired().deployment();
     stateTick = deployment.getActivationTick(id.tick()) - 1;
-    Map<String, Integer> digests = evidence.snapshots.getDigests(id.streamId(), id.tick());
+    Map<String, Integer> digests = reports.snapshots.getDigests(id.streamId(), id.tick());
     component.hosting().hosts().forEach(host -> digestsByHost.computeIfAbsent(host, digests::get));
   }
 
@@ -34,10 +34,10 @@ public final class RestorePointVote {
    * Returns the first tick up to which the region must recompute to decide a restore point of
    * {@code component}, or {@link Long#MAX_VALUE}.
    */
-  public static long findDisputedTick(Evidence evidence, DeployedComponent component) {
-    return evidence.layout.getSavedStates().listRestorePoints(component).stream()
-        .filter(image -> image.digest() == null)
-        .map(image -> new RestorePointVote(evidence, component, image.id()))
+  public static long findDisputedTick(ReportIndex reports, DeployedComponent component) {
+    return reports.layout.getSavedStates().listRestorePoints(component).stream()
+        .filter(snapshot -> snapshot.digest() == null)
+        .map(snapshot -> new RestorePointVote(reports, component, snapshot.id()))
         .filter(RestorePointVote::isDisputed)
         .mapToLong(vote -> vote.stateTick)
         .findFirst()
@@ -45,9 +45,10 @@ public final class RestorePointVote {
   }
 
   /** Returns true if the replicas had one state at the activation of {@code epoch}. */
-  public static boolean isStateAgreed(Evidence evidence, DeployedComponent component, long epoch) {
+  public static boolean isStateAgreed(
+      ReportIndex reports, DeployedComponent component, long epoch) {
     SavedStateId id = SavedStateId.ofRestorePoint(component.streamId(), epoch);
-    return new RestorePointVote(evidence, component, id).isAgreed();
+    return new RestorePointVote(reports, component, id).isAgreed();
   }
 
   Optional<Integer> findDigest() {
@@ -69,7 +70,7 @@ public final class RestorePointVote {
     return component.trust().isStateLost()
         || (revision != null && component.trust().hasPlaceholderState(revision.epoch()))
         || (stateTick < component.cutTick()
-            && component.hosting().hosts().stream().allMatch(evidence::isCurrentOrLost)
+            && component.hosting().hosts().stream().allMatch(reports::isCurrentOrLost)
             && findDigest().isEmpty())
         || (digestsByHost.keySet().containsAll(component.hosting().hosts())
             && (digestsByHost.size() >= Replication.MIN_VOTING_REPLICA_COUNT
@@ -86,7 +87,7 @@ public final class RestorePointVote {
                 .allMatch(
                     host ->
                         digestsByHost.containsKey(host)
-                            || !evidence.observation.isCaughtUp(host, component.streamId())));
+                            || !reports.observation.isCaughtUp(host, component.streamId())));
   }
 
   private boolean isDisputed() {
@@ -100,6 +101,6 @@ public final class RestorePointVote {
   private boolean isComplete() {
     return component.hosting().hasQuorum(digestsByHost::containsKey)
         && component.hosting().hosts().stream()
-            .allMatch(host -> digestsByHost.containsKey(host) || !evidence.observation.isUp(host));
+            .allMatch(host -> digestsByHost.containsKey(host) || !reports.observation.isUp(host));
   }
 }

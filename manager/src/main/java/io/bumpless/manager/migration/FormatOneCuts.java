@@ -1,6 +1,6 @@
 package io.bumpless.manager.migration;
 
-import io.bumpless.manager.maintenance.Evidence;
+import io.bumpless.manager.maintenance.ReportIndex;
 import io.bumpless.manager.maintenance.Resolution;
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.protocol.TransferMessage;
@@ -14,21 +14,21 @@ public final class FormatOneCuts {
 
   /** Two equal copies name the digest, or else all the copies that are left. */
   public static void recordDigest(
-      Evidence evidence, DeployedComponent component, Resolution resolution) {
-    TransferMessage.Selector image = evidence.layout.findBaseImage(component);
-    if (image == null
-        || image.streamId() != component.streamId()
-        || image.digest() != null
-        || !evidence.hasBaseImage(component)) {
+      ReportIndex reports, DeployedComponent component, Resolution resolution) {
+    TransferMessage.Selector snapshot = reports.layout.findBaseSnapshot(component);
+    if (snapshot == null
+        || snapshot.streamId() != component.streamId()
+        || snapshot.digest() != null
+        || !reports.hasBaseSnapshot(component)) {
       return;
     }
     Collection<Integer> digests =
-        evidence.snapshots.getDigests(component.streamId(), component.cutTick()).values();
+        reports.snapshots.getDigests(component.streamId(), component.cutTick()).values();
     int digest =
         Collections.max(
             digests, Comparator.comparingInt(each -> Collections.frequency(digests, each)));
     if (Collections.frequency(digests, digest) > 1
-        || component.hosting().getHolders().stream().allMatch(evidence::isCurrentOrLost)) {
+        || component.hosting().getHolders().stream().allMatch(reports::isCurrentOrLost)) {
       resolution.updateTrust(component, trust -> trust.withCutDigest(digest));
       resolution.describe(
           Resolution.Kind.CUT_DIGEST_RECORDED,

@@ -40,20 +40,20 @@ public final class FormatTwoStateLosses {
   private FormatTwoStateLosses() {}
 
   public static void completeSnapshot(ClusterState state) {
-    ClusterState.Snapshot snapshot = state.createSnapshot();
-    DesiredState desired = snapshot.desired();
+    ClusterState.Snapshot stored = state.createSnapshot();
+    DesiredState desired = stored.desired();
     Map<Integer, ComponentTrust> trusts = new TreeMap<>();
     for (DeployedComponent component : desired.deployment().components().values()) {
       if (!component.trust().failures().isEmpty()
           && (component.trust().isStateLost()
-              || isLoggedAsLost(component.spec().name(), snapshot.administration().actions()))) {
+              || isLoggedAsLost(component.spec().name(), stored.administration().actions()))) {
         trusts.put(component.streamId(), markLosses(component.trust(), _ -> true));
       }
     }
     state.replaceDesired(
         desired
             .withDeployment(desired.version(), desired.deployment().withTrusts(trusts))
-            .withSavedStates(desired.version(), discardLostRestorePoints(snapshot)));
+            .withSavedStates(desired.version(), discardLostRestorePoints(stored)));
   }
 
   /** Marks the losses of {@code entry}, which has just been applied to {@code before}. */
@@ -115,10 +115,10 @@ public final class FormatTwoStateLosses {
   private static SavedStates discardRestorePointsAtCut(
       SavedStates saved, Deployment before, Deployment after) {
     return saved.discardRestorePoints(
-        image ->
-            image.digest() == null
-                && hasPlaceholderSource(before, image.id())
-                && !hasPlaceholderSource(after, image.id()));
+        snapshot ->
+            snapshot.digest() == null
+                && hasPlaceholderSource(before, snapshot.id())
+                && !hasPlaceholderSource(after, snapshot.id()));
   }
 
   private static boolean hasPlaceholderSource(Deployment deployment, SavedStateId id) {
@@ -132,13 +132,13 @@ public final class FormatTwoStateLosses {
   }
 
   /**
-   * Discards each image whose component may have lost its state between the start of the replaced
-   * version and the first cut after the change. The replay then saved a placeholder.
+   * Discards each snapshot whose component may have lost its state between the start of the
+   * replaced version and the first cut after the change. The replay then saved a placeholder.
    */
-  private static SavedStates discardLostRestorePoints(ClusterState.Snapshot snapshot) {
+  private static SavedStates discardLostRestorePoints(ClusterState.Snapshot stored) {
     Map<String, Change.Result> resultsById = new HashMap<>();
-    snapshot.changes().forEach(change -> resultsById.put(change.getId(), change.result()));
-    SavedStates saved = snapshot.desired().savedStates();
+    stored.changes().forEach(change -> resultsById.put(change.getId(), change.result()));
+    SavedStates saved = stored.desired().savedStates();
     Set<SavedStateId> lostIds = new HashSet<>();
     for (SavedStates.RestorePoint point : saved.restorePoints()) {
       Change.Result result = resultsById.get(point.changeId());
@@ -146,28 +146,29 @@ public final class FormatTwoStateLosses {
         continue;
       }
       Map<Integer, Long> startUsByStream = new HashMap<>();
-      for (ComponentVersion version : snapshot.history().components()) {
+      for (ComponentVersion version : stored.history().components()) {
         Change.Result start = resultsById.get(version.changeId());
         if (start != null && version.endTick() == result.epoch().activationTick()) {
           startUsByStream.put(version.streamId(), start.finishedUs());
         }
       }
       point
-          .imagesByComponent()
+          .snapshotsByComponent()
           .forEach(
-              (name, image) -> {
-                long startUs = startUsByStream.getOrDefault(image.id().getComponentStreamId(), 0L);
+              (name, snapshot) -> {
+                long startUs =
+                    startUsByStream.getOrDefault(snapshot.id().getComponentStreamId(), 0L);
                 long lossCount =
-                    snapshot.administration().actions().stream()
+                    stored.administration().actions().stream()
                         .filter(action -> action.unixUs() >= startUs)
                         .filter(action -> isLoggedAsLost(name, List.of(action)))
                         .count();
-                if (lossCount > (isLastLossAfterCut(snapshot, name, image, result) ? 1 : 0)) {
-                  lostIds.add(image.id());
+                if (lossCount > (isLastLossAfterCut(stored, name, snapshot, result) ? 1 : 0)) {
+                  lostIds.add(snapshot.id());
                 }
               });
     }
-    return saved.discardRestorePoints(image -> lostIds.contains(image.id()));
+    return saved.discardRestorePoints(snapshot -> lostIds.contains(snapshot.id()));
   }
 
   /**
@@ -175,13 +176,16 @@ public final class FormatTwoStateLosses {
    * of a loss shows that, because it starts at the tick after the cut.
    */
   private static boolean isLastLossAfterCut(
-      ClusterState.Snapshot snapshot, String name, SavedStates.Image image, Change.Result change) {
+      ClusterState.Snapshot stored,
+      String name,
+      SavedStates.Snapshot snapshot,
+      Change.Result change) {
     DeployedComponent component =
-        snapshot.desired().deployment().components().get(image.id().getComponentStreamId());
+        stored.desired().deployment().components().get(snapshot.id().getComponentStreamId());
     return component != null
         && !component.trust().failures().isEmpty()
         && component.trust().failures().getLast().firstTick() > change.epoch().activationTick()
-        && isLoggedAsLost(name, snapshot.administration().actions());
+        && isLoggedAsLost(name, stored.administration().actions());
   }
 
   /** Tells whether a resolution of format 2 had failed the component when it was backed up. */

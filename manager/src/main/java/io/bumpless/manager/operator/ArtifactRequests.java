@@ -95,7 +95,7 @@ final class ArtifactRequests {
     environment
         .scheduler()
         .<Runnable>submit(
-            ArtifactServer.LANE,
+            ArtifactServer.EXECUTOR,
             () -> {
               try {
                 T value = task.call();

@@ -28,19 +28,19 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
-/** Exports and imports state images on the leader. Only their descriptions enter the log. */
+/** Exports and imports snapshots on the leader. Only their descriptions enter the log. */
 final class ManagerStateService implements StateService {
-  private static final long MAX_IMAGE_BYTES = 1L << 40;
+  private static final long MAX_SNAPSHOT_BYTES = 1L << 40;
 
   /** The largest integer that every JSON parser represents exactly. */
   private static final long MAX_ID = (1L << 53) - 1;
 
   private final LeaderRequests requests;
-  private final WorkerImages images;
+  private final WorkerSnapshots snapshots;
 
   ManagerStateService(LeaderRequests requests, StateRelay relay) {
     this.requests = requests;
-    this.images = new WorkerImages(relay);
+    this.snapshots = new WorkerSnapshots(relay);
   }
 
   @Override
@@ -62,7 +62,7 @@ final class ManagerStateService implements StateService {
           return auditAction(context, user, description)
               .thenCompose(
                   _ ->
-                      images.requestDescription(
+                      snapshots.requestDescription(
                           worker,
                           new StateOperation.OpenExport(request.id(), component.streamId())));
         });
@@ -71,7 +71,7 @@ final class ManagerStateService implements StateService {
   @Override
   public CompletableFuture<StateExport> describeExport(String worker, long id) {
     return callWorker(
-        worker, () -> images.requestDescription(worker, new StateOperation.DescribeExport(id)));
+        worker, () -> snapshots.requestDescription(worker, new StateOperation.DescribeExport(id)));
   }
 
   @Override
@@ -79,13 +79,13 @@ final class ManagerStateService implements StateService {
     return callWorker(
         worker,
         () ->
-            images.readChunk(
+            snapshots.readChunk(
                 worker, offset, partOffset -> new StateOperation.ReadExport(id, partOffset)));
   }
 
   @Override
   public CompletableFuture<?> deleteExport(String worker, long id) {
-    return callWorker(worker, () -> images.closeExport(worker, id));
+    return callWorker(worker, () -> snapshots.closeExport(worker, id));
   }
 
   @Override
@@ -93,7 +93,7 @@ final class ManagerStateService implements StateService {
     return requests.runRequest(
         context -> {
           checkRange("id", request.id(), MAX_ID);
-          checkRange("size_bytes", request.sizeBytes(), MAX_IMAGE_BYTES);
+          checkRange("size_bytes", request.sizeBytes(), MAX_SNAPSHOT_BYTES);
           Optional<SavedStates.Import> known = getSavedStates(context).findImport(request.id());
           if (known.isPresent() && !known.get().request().equals(request)) {
             throw new ApiException(
@@ -118,7 +118,8 @@ final class ManagerStateService implements StateService {
 
   @Override
   public CompletableFuture<?> writeImport(long id, long offset, byte[] chunk) {
-    return requests.runRequest(context -> images.writeChunk(getImport(context, id), offset, chunk));
+    return requests.runRequest(
+        context -> snapshots.writeChunk(getImport(context, id), offset, chunk));
   }
 
   @Override
@@ -132,18 +133,20 @@ final class ManagerStateService implements StateService {
           }
           Observation observation = context.monitor().observe();
           int copyCount =
-              stored.listImages().stream()
+              stored.listSnapshots().stream()
                   .mapToInt(
-                      image ->
+                      snapshot ->
                           observation
                               .listDigests(
-                                  image.holders(), image.id().createSelector(image.digest()))
+                                  snapshot.holders(),
+                                  snapshot.id().createSelector(snapshot.digest()))
                               .size())
                   .min()
                   .orElseThrow();
           long holderCount =
-              stored.listImages().stream()
-                  .mapToLong(image -> image.holders().stream().filter(observation::isUp).count())
+              stored.listSnapshots().stream()
+                  .mapToLong(
+                      snapshot -> snapshot.holders().stream().filter(observation::isUp).count())
                   .min()
                   .orElseThrow();
           return new ImportCopies(copyCount, layout.getRequiredCopyCount(), (int) holderCount);
@@ -173,7 +176,7 @@ final class ManagerStateService implements StateService {
             auditAction(context, user, description)
                 .thenCompose(
                     _ ->
-                        images.querySnapshots(
+                        snapshots.querySnapshots(
                             context.monitor().observe().workers().keySet(), query)));
   }
 
@@ -183,7 +186,7 @@ final class ManagerStateService implements StateService {
     return callWorker(
         worker,
         () ->
-            images.readChunk(
+            snapshots.readChunk(
                 worker,
                 offset,
                 partOffset -> new StateOperation.ReadSnapshot(streamId, tick, partOffset)));

@@ -15,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Sends a {@link StateOperation} to a worker, and repeats it until the worker answers.
  *
- * <p>An operation that transfers a part of an image is sent once, and the client repeats it after
+ * <p>An operation that transfers a part of a snapshot is sent once, and the client repeats it after
  * the timeout. On a slow link or worker, each duplicate would delay all later parts.
  */
 public final class StateRelay {

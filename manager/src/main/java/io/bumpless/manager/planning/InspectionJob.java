@@ -76,7 +76,7 @@ final class InspectionJob {
     context
         .environment()
         .scheduler()
-        .submit(Scheduler.Lane.COMPUTE, this::validateOrRefuse, this::startInspection);
+        .submit(Scheduler.Executor.COMPUTE, this::validateOrRefuse, this::startInspection);
   }
 
   private Validation validateOrRefuse() {

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What one plan leaves to the next, so that a change that keeps all edges builds no graph. No plan
- * depends on its content. Only the compute lane uses it.
+ * depends on its content. Only the compute executor uses it.
  */
 final class PlanningCache {
   final AnalysisCache analyses = new AnalysisCache();

@@ -102,7 +102,7 @@ public final class PlanningService {
         .environment()
         .scheduler()
         .submit(
-            Scheduler.Lane.COMPUTE,
+            Scheduler.Executor.COMPUTE,
             () -> {
               long baseEpoch = request.desired().deployment().getEpoch().number();
               try {
@@ -127,7 +127,7 @@ public final class PlanningService {
         .environment()
         .scheduler()
         .submit(
-            Scheduler.Lane.COMPUTE,
+            Scheduler.Executor.COMPUTE,
             () -> {
               try {
                 return check.findRefusal(context.topology(), observation, cache);
@@ -254,11 +254,12 @@ public final class PlanningService {
   private Map<String, Long> findImportedBytes(ChangeRequest request, Network network) {
     Map<String, Long> sizesByName = new TreeMap<>();
     for (SavedStates.Import stored : context.getState().getDesired().savedStates().imports()) {
-      Map<String, SavedStates.Image> parts = stored.splitParts();
+      Map<String, SavedStates.Snapshot> parts = stored.splitParts();
       for (ComponentSpec component : network.components()) {
         if (Objects.equals(request.importedStates().get(component.name()), stored.request().id())) {
           sizesByName.put(
-              component.name(), parts.getOrDefault(component.name(), stored.image()).sizeBytes());
+              component.name(),
+              parts.getOrDefault(component.name(), stored.snapshot()).sizeBytes());
         }
       }
     }

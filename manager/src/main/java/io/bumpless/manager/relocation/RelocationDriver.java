@@ -82,7 +82,7 @@ public final class RelocationDriver {
         .environment()
         .scheduler()
         .submit(
-            Scheduler.Lane.BULK,
+            Scheduler.Executor.BULK,
             () -> planner.planBatch(slowWorkers, context.traces().getSlowNodes()),
             this::proposeBatch);
   }

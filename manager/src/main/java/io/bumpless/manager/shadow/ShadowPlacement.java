@@ -62,7 +62,7 @@ record ShadowPlacement(Layout layout, Observation observation, Topology topology
     Map<Integer, ShadowPlan.StateSource> sources = new HashMap<>();
     for (DeployedComponent member : scope.getMembers()) {
       boolean isNew = scope.isNew(member);
-      TransferMessage.Selector savedState = isNew ? layout.findBaseImage(member) : null;
+      TransferMessage.Selector savedState = isNew ? layout.findBaseSnapshot(member) : null;
       if (isNew && savedState == null) {
         continue;
       }

@@ -420,7 +420,7 @@ public final class ClusterState {
             ? List.of()
             : Stream.concat(saved.restorePoints().stream(), saved.pendingRestorePoints().stream())
                 .filter(point -> point.changeId().equals(request.revertedId()))
-                .flatMap(point -> point.imagesByComponent().keySet().stream())
+                .flatMap(point -> point.snapshotsByComponent().keySet().stream())
                 .toList();
     enqueue(
         index,

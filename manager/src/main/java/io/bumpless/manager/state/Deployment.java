@@ -100,10 +100,10 @@ public record Deployment(
   }
 
   /**
-   * Returns the image from which {@code component} replays: the cut's, else {@code origin}. Null
+   * Returns the snapshot from which {@code component} replays: the cut's, else {@code origin}. Null
    * stands for the initial state.
    */
-  public TransferMessage.@Nullable Selector findBaseImage(
+  public TransferMessage.@Nullable Selector findBaseSnapshot(
       DeployedComponent component, TransferMessage.@Nullable Selector origin) {
     ComponentTrust trust = component.trust();
     if (trust.isStateLost()

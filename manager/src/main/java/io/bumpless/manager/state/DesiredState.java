@@ -164,7 +164,7 @@ public record DesiredState(
         (replaced == null || deployment.hasHostings(replaced)) ? maintain.hostings() : Map.of();
     Deployment maintained = deployment.withHostings(hostings).withCuts(maintain.cuts());
     return withDeployment(index, maintained)
-        .withSavedStates(index, savedStates.withImages(maintain.savedImages()));
+        .withSavedStates(index, savedStates.withSnapshots(maintain.savedSnapshots()));
   }
 
   /** Adds a transition that was planned for the deployment alone, behind all numbered ones. */

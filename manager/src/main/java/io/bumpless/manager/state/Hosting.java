@@ -18,7 +18,7 @@ import java.util.stream.Stream;
  * the other hosts once every target has recovered.
  *
  * @param targets the host of each replica index
- * @param archives workers without a replica that hold its snapshots
+ * @param snapshotReplicas workers without a replica that hold its snapshots
  * @param formerIndexes the replica index of each host that is no longer a target
  * @param voters unless it is empty, the only hosts whose outputs count, so that the quorum is
  *     lower. They are the survivors that a resolution has named, the hosts of a new component that
@@ -33,7 +33,7 @@ import java.util.stream.Stream;
 public record Hosting(
     List<String> hosts,
     List<String> targets,
-    List<String> archives,
+    List<String> snapshotReplicas,
     @Since(2) Map<String, Integer> formerIndexes,
     @Since(2) List<String> voters,
     @Since(2) int maxQuorum,
@@ -53,7 +53,7 @@ public record Hosting(
         new Hosting(
             unite(hosts, newTargets),
             newTargets,
-            subtract(archives, newTargets),
+            subtract(snapshotReplicas, newTargets),
             renumberFormerHosts(newTargets),
             voters,
             maxQuorum,
@@ -104,7 +104,7 @@ public record Hosting(
     return new Hosting(
         subtract(hosts, removed),
         targets,
-        unite(archives, removed),
+        unite(snapshotReplicas, removed),
         Map.of(),
         subtract(voters, removed),
         maxQuorum,
@@ -112,11 +112,11 @@ public record Hosting(
         plannedFinishUs);
   }
 
-  public Hosting withArchives(List<String> newArchives) {
+  public Hosting withSnapshotReplicas(List<String> newSnapshotReplicas) {
     return new Hosting(
         hosts,
         targets,
-        newArchives,
+        newSnapshotReplicas,
         formerIndexes,
         voters,
         maxQuorum,
@@ -126,7 +126,7 @@ public record Hosting(
 
   public Hosting withPlannedFinish(long finishUs) {
     return new Hosting(
-        hosts, targets, archives, formerIndexes, voters, maxQuorum, replicaCount, finishUs);
+        hosts, targets, snapshotReplicas, formerIndexes, voters, maxQuorum, replicaCount, finishUs);
   }
 
   public Hosting withVoters(List<String> newVoters) {
@@ -156,7 +156,7 @@ public record Hosting(
     return new Hosting(
         hosts,
         targets,
-        archives,
+        snapshotReplicas,
         formerIndexes,
         newVoters,
         newVoters.isEmpty() ? 0 : quorum,
@@ -171,9 +171,9 @@ public record Hosting(
         && formerIndexes.equals(other.formerIndexes);
   }
 
-  /** Returns the hosts, then the archives. */
+  /** Returns the hosts, then the snapshot replicas. */
   public List<String> getHolders() {
-    return unite(hosts, archives);
+    return unite(hosts, snapshotReplicas);
   }
 
   public int getReplicaIndex(String host) {

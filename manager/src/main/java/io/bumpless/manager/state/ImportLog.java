@@ -35,8 +35,8 @@ final class ImportLog {
         || saved.imports().size() >= SavedStates.MAX_IMPORT_COUNT) {
       return desired;
     }
-    SavedStates.Image image =
-        new SavedStates.Image(
+    SavedStates.Snapshot snapshot =
+        new SavedStates.Snapshot(
             request.parts().isEmpty()
                 ? SavedStateId.ofImport(index)
                 : SavedStateId.ofFirstPart(index),
@@ -47,7 +47,8 @@ final class ImportLog {
         "imported state %d (%d bytes, crc32c=%d)"
             .formatted(request.id(), request.sizeBytes(), request.crc32c()),
         "");
-    return desired.withSavedStates(index, saved.withImport(new SavedStates.Import(request, image)));
+    return desired.withSavedStates(
+        index, saved.withImport(new SavedStates.Import(request, snapshot)));
   }
 
   DesiredState deleteImport(

@@ -93,7 +93,7 @@ public sealed interface LogEntry {
    */
   record Prepare(
       Transition transition,
-      SortedMap<Integer, SavedStates.Image> originsByStream,
+      SortedMap<Integer, SavedStates.Snapshot> originsByStream,
       SavedStates.@Nullable RestorePoint restorePoint,
       @Since(3) List<String> warnings,
       @Since(4) long baseVersion)
@@ -155,7 +155,7 @@ public sealed interface LogEntry {
    * Changes that have advanced since do not discard it, because its effect is the same before or
    * after them.
    *
-   * @param savedImages the saved states whose digest or holders change
+   * @param savedSnapshots the saved states whose digest or holders change
    * @param replacedHostings the hostings from which {@code hostings} were planned. If one differs
    *     by now, none is replaced. Null discards the entry after any newer version
    */
@@ -163,15 +163,15 @@ public sealed interface LogEntry {
       long baseVersion,
       Map<Integer, Hosting> hostings,
       List<Cut> cuts,
-      @Since(3) List<SavedStates.Image> savedImages,
+      @Since(3) List<SavedStates.Snapshot> savedSnapshots,
       @Since(4) @Nullable Map<Integer, Hosting> replacedHostings)
       implements LogEntry {
     public Maintain(
         long baseVersion,
         Map<Integer, Hosting> hostings,
         List<Cut> cuts,
-        List<SavedStates.Image> savedImages) {
-      this(baseVersion, hostings, cuts, savedImages, null);
+        List<SavedStates.Snapshot> savedSnapshots) {
+      this(baseVersion, hostings, cuts, savedSnapshots, null);
     }
   }
 
@@ -225,10 +225,10 @@ public sealed interface LogEntry {
   /** Enables or disables a safeguard. */
   record SetSafeguard(SafeguardRequest request, Origin origin) implements LogEntry {}
 
-  /** Registers a state image that is uploaded to the first of {@code holders}. */
+  /** Registers a snapshot that is uploaded to the first of {@code holders}. */
   record AddImport(StateImport request, List<String> holders, Origin origin) implements LogEntry {}
 
-  /** Deletes an uploaded state image. It stays stored while an unfinished change names it. */
+  /** Deletes an uploaded snapshot. It stays stored while an unfinished change names it. */
   record DeleteImport(long id, @Removed(firstVersion = 3, lastVersion = 3) Origin origin)
       implements LogEntry {}
 

@@ -22,18 +22,18 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The catalog of the state images that workers keep apart from cuts. Managers hold no image.
+ * The catalog of the snapshots that workers keep apart from cuts. Managers hold no content.
  *
  * @param restorePoints those of the latest applied changes that have one, oldest first
  * @param pendingRestorePoints those of transitions; each is valid while its transition runs
- * @param originsByStream the image that replaces the initial state of a component
+ * @param originsByStream the snapshot that replaces the initial state of a component
  * @param restore the last announced restore of a backup
  */
 public record SavedStates(
     List<Import> imports,
     List<RestorePoint> restorePoints,
     List<RestorePoint> pendingRestorePoints,
-    SortedMap<Integer, Image> originsByStream,
+    SortedMap<Integer, Snapshot> originsByStream,
     @Since(3) @Nullable RestoreRequest restore) {
   public static final int MAX_IMPORT_COUNT = 16;
   public static final int MAX_RESTORE_POINT_COUNT = 4;
@@ -42,13 +42,13 @@ public record SavedStates(
       new SavedStates(List.of(), List.of(), List.of(), Collections.emptySortedMap(), null);
 
   /**
-   * One image, and the workers that store it.
+   * One snapshot, and the workers that store it.
    *
    * @param digest null until the managers have confirmed one; no worker copies or loads it before
    */
-  public record Image(
+  public record Snapshot(
       SavedStateId id, long sizeBytes, List<String> holders, @Since(2) @Nullable Integer digest) {
-    public Image(SavedStateId id, long sizeBytes, List<String> holders) {
+    public Snapshot(SavedStateId id, long sizeBytes, List<String> holders) {
       this(id, sizeBytes, holders, null);
     }
 
@@ -57,48 +57,50 @@ public record SavedStates(
       return holders.isEmpty();
     }
 
-    public Image withHolders(List<String> newHolders) {
-      return new Image(id, sizeBytes, newHolders, digest);
+    public Snapshot withHolders(List<String> newHolders) {
+      return new Snapshot(id, sizeBytes, newHolders, digest);
     }
 
-    public Image withDigest(@Nullable Integer newDigest) {
-      return new Image(id, sizeBytes, holders, newDigest);
+    public Snapshot withDigest(@Nullable Integer newDigest) {
+      return new Snapshot(id, sizeBytes, holders, newDigest);
     }
   }
 
-  /** An uploaded image. Its first holder receives the upload. All parts have the same holders. */
+  /**
+   * An uploaded snapshot. Its first holder receives the upload. All parts have the same holders.
+   */
   public record Import(
-      StateImport request, Image image, @Since(3) Map<String, Integer> digestsByPart) {
-    public Import(StateImport request, Image image) {
-      this(request, image, Map.of());
+      StateImport request, Snapshot snapshot, @Since(3) Map<String, Integer> digestsByPart) {
+    public Import(StateImport request, Snapshot snapshot) {
+      this(request, snapshot, Map.of());
     }
 
-    private Import withImages(UnaryOperator<Image> update) {
+    private Import withSnapshots(UnaryOperator<Snapshot> update) {
       Map<String, Integer> digests = new TreeMap<>();
       splitParts()
           .forEach((name, part) -> digests.compute(name, (_, _) -> update.apply(part).digest()));
-      Image first = update.apply(listImages().iterator().next());
+      Snapshot first = update.apply(listSnapshots().iterator().next());
       return new Import(
-          request, image.withHolders(first.holders()).withDigest(first.digest()), digests);
+          request, snapshot.withHolders(first.holders()).withDigest(first.digest()), digests);
     }
 
-    /** Returns the image of each part by component, or no entry if there are no parts. */
-    public SortedMap<String, Image> splitParts() {
-      SortedMap<String, Image> images = new TreeMap<>();
+    /** Returns the snapshot of each part by component, or no entry if there are no parts. */
+    public SortedMap<String, Snapshot> splitParts() {
+      SortedMap<String, Snapshot> snapshots = new TreeMap<>();
       for (StateImport.Part part : request.parts()) {
-        images.put(
+        snapshots.put(
             part.component(),
-            new Image(
-                image.id().selectPart(images.size()),
+            new Snapshot(
+                snapshot.id().selectPart(snapshots.size()),
                 part.sizeBytes(),
-                image.holders(),
+                snapshot.holders(),
                 digestsByPart.get(part.component())));
       }
-      return images;
+      return snapshots;
     }
 
-    public Collection<Image> listImages() {
-      return request.parts().isEmpty() ? List.of(image) : splitParts().values();
+    public Collection<Snapshot> listSnapshots() {
+      return request.parts().isEmpty() ? List.of(snapshot) : splitParts().values();
     }
   }
 
@@ -110,19 +112,19 @@ public record SavedStates(
    */
   public record RestorePoint(
       String changeId,
-      SortedMap<String, Image> imagesByComponent,
+      SortedMap<String, Snapshot> snapshotsByComponent,
       @Since(2) boolean isRequired,
       @Since(3) String rolloutId) {
     private RestorePoint withEpoch(long epoch) {
-      UnaryOperator<Image> rename =
-          image ->
-              new Image(
-                  SavedStateId.ofRestorePoint(image.id().getComponentStreamId(), epoch),
-                  image.sizeBytes(),
-                  image.holders(),
-                  image.digest());
+      UnaryOperator<Snapshot> rename =
+          snapshot ->
+              new Snapshot(
+                  SavedStateId.ofRestorePoint(snapshot.id().getComponentStreamId(), epoch),
+                  snapshot.sizeBytes(),
+                  snapshot.holders(),
+                  snapshot.digest());
       return new RestorePoint(
-          changeId, mapImages(imagesByComponent, rename), isRequired, rolloutId);
+          changeId, mapSnapshots(snapshotsByComponent, rename), isRequired, rolloutId);
     }
 
     /** Restore points with one key count as one towards the limit. */
@@ -156,57 +158,58 @@ public record SavedStates(
         newImports, restorePoints, pendingRestorePoints, originsByStream, restore);
   }
 
-  /** Replaces each image that has the id of one of {@code updates}. */
-  SavedStates withImages(List<Image> updates) {
+  /** Replaces each snapshot that has the id of one of {@code updates}. */
+  SavedStates withSnapshots(List<Snapshot> updates) {
     if (updates.isEmpty()) {
       return this;
     }
-    Map<SavedStateId, Image> updatesById =
-        updates.stream().collect(Collectors.toMap(Image::id, image -> image));
-    UnaryOperator<Image> update = image -> updatesById.getOrDefault(image.id(), image);
+    Map<SavedStateId, Snapshot> updatesById =
+        updates.stream().collect(Collectors.toMap(Snapshot::id, snapshot -> snapshot));
+    UnaryOperator<Snapshot> update = snapshot -> updatesById.getOrDefault(snapshot.id(), snapshot);
     return new SavedStates(
-        imports.stream().map(stored -> stored.withImages(update)).toList(),
+        imports.stream().map(stored -> stored.withSnapshots(update)).toList(),
         mapRestorePoints(update),
         pendingRestorePoints,
-        mapImages(originsByStream, update),
+        mapSnapshots(originsByStream, update),
         restore);
   }
 
-  /** Discards the matching restore point images. A component that starts from one keeps it. */
-  public SavedStates discardRestorePoints(Predicate<Image> isLost) {
+  /** Discards the matching restore point snapshots. A component that starts from one keeps it. */
+  public SavedStates discardRestorePoints(Predicate<Snapshot> isLost) {
     return new SavedStates(
         imports,
-        mapRestorePoints(image -> isLost.test(image) ? image.withHolders(List.of()) : image),
+        mapRestorePoints(
+            snapshot -> isLost.test(snapshot) ? snapshot.withHolders(List.of()) : snapshot),
         pendingRestorePoints,
         originsByStream,
         restore);
   }
 
-  /** A discarded image is never updated. */
-  private List<RestorePoint> mapRestorePoints(UnaryOperator<Image> update) {
+  /** A discarded snapshot is never updated. */
+  private List<RestorePoint> mapRestorePoints(UnaryOperator<Snapshot> update) {
     return restorePoints.stream()
         .map(
             point ->
                 new RestorePoint(
                     point.changeId(),
-                    mapImages(
-                        point.imagesByComponent(),
-                        image -> image.isDiscarded() ? image : update.apply(image)),
+                    mapSnapshots(
+                        point.snapshotsByComponent(),
+                        snapshot -> snapshot.isDiscarded() ? snapshot : update.apply(snapshot)),
                     point.isRequired(),
                     point.rolloutId()))
         .toList();
   }
 
-  private static <K> SortedMap<K, Image> mapImages(
-      SortedMap<K, Image> images, UnaryOperator<Image> update) {
-    SortedMap<K, Image> updated = new TreeMap<>(images);
-    updated.replaceAll((_, image) -> update.apply(image));
+  private static <K> SortedMap<K, Snapshot> mapSnapshots(
+      SortedMap<K, Snapshot> snapshots, UnaryOperator<Snapshot> update) {
+    SortedMap<K, Snapshot> updated = new TreeMap<>(snapshots);
+    updated.replaceAll((_, snapshot) -> update.apply(snapshot));
     return updated;
   }
 
   /** Adds what a transition saves and loads, and drops the origins of components that are gone. */
   SavedStates withPreparation(LogEntry.Prepare prepare, DesiredState before) {
-    SortedMap<Integer, Image> origins = new TreeMap<>(originsByStream);
+    SortedMap<Integer, Snapshot> origins = new TreeMap<>(originsByStream);
     if (!origins.isEmpty()) {
       origins.keySet().retainAll(before.createOverlap().components().keySet());
     }
@@ -222,7 +225,9 @@ public record SavedStates(
         restore);
   }
 
-  /** Names the images of each pending restore point after the present epoch of its transition. */
+  /**
+   * Names the snapshots of each pending restore point after the present epoch of its transition.
+   */
   SavedStates withPendingEpochs(List<Transition> transitions) {
     Map<String, Long> epochsByChange =
         transitions.stream().collect(Collectors.toMap(Transition::changeId, Transition::epoch));
@@ -245,7 +250,7 @@ public record SavedStates(
     // Neither routine changes nor those that save nothing may displace the only copy of a state.
     return new SavedStates(imports, points, List.copyOf(pending), originsByStream, restore)
         .limitRestorePoints(
-            point -> List.of(point.isRequired(), point.imagesByComponent().isEmpty()));
+            point -> List.of(point.isRequired(), point.snapshotsByComponent().isEmpty()));
   }
 
   /** Drops the oldest restore point of each kind that exceeds the limit. */

@@ -63,8 +63,8 @@ public final class CycleTimings {
         .environment()
         .scheduler()
         .submit(
-            Scheduler.Lane.TRACE,
-            // An exception on a lane would stop the manager, so the future carries it.
+            Scheduler.Executor.TRACE,
+            // An exception on an executor would stop the manager, so the future carries it.
             () ->
                 CompletableFuture.supplyAsync(
                     () -> {

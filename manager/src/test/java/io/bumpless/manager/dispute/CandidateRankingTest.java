@@ -76,8 +76,8 @@ class CandidateRankingTest {
   /** The delivering consumers have read the third pipeline at tick 2, and their own afterwards. */
   @Test
   void selectsTheProducerByWhatTheDeliveredStepHasRead() {
-    ComponentEvidence producer = createProducer("", "axy", "axz", "abc");
-    ComponentEvidence consumer =
+    HaltReports producer = createProducer("", "axy", "axz", "abc");
+    HaltReports consumer =
         createComponent(
             CONSUMER_ID,
             PRODUCER_ID,
@@ -96,19 +96,19 @@ class CandidateRankingTest {
 
   @Test
   void followsTheInputOfAnEarlierRevision() {
-    ComponentEvidence current =
+    HaltReports current =
         createComponent(
             CONSUMER_ID,
             SUBSTATION_ID,
             "klm",
             List.of(createHistory(CONSUMER_ID, "klm", "a", "ab", "")));
-    ComponentEvidence consumer =
-        new ComponentEvidence(
+    HaltReports consumer =
+        new HaltReports(
             CONSUMER_ID,
             current.hosting(),
             List.of(
-                new ComponentEvidence.Inputs(1, List.of(PRODUCER_ID)),
-                new ComponentEvidence.Inputs(3, List.of(SUBSTATION_ID))),
+                new HaltReports.Inputs(1, List.of(PRODUCER_ID)),
+                new HaltReports.Inputs(3, List.of(SUBSTATION_ID))),
             current.digests(),
             current.histories(),
             current.deliveries());
@@ -124,7 +124,7 @@ class CandidateRankingTest {
         .rankCandidates(PRODUCER_ID);
   }
 
-  private static ComponentEvidence createProducer(String delivered, String... outputs) {
+  private static HaltReports createProducer(String delivered, String... outputs) {
     return createComponent(
         PRODUCER_ID,
         SUBSTATION_ID,
@@ -134,7 +134,7 @@ class CandidateRankingTest {
             .toList());
   }
 
-  private static ComponentEvidence createComponent(
+  private static HaltReports createComponent(
       int streamId, int inputId, String delivered, List<ReplicaHistory> replicas) {
     List<String> hosts = new ArrayList<>();
     Map<String, Integer> digests = new HashMap<>();
@@ -146,10 +146,10 @@ class CandidateRankingTest {
         histories.put(hosts.getLast(), history);
       }
     }
-    return new ComponentEvidence(
+    return new HaltReports(
         streamId,
         Hosting.NONE.addTargets(hosts, hosts.size()),
-        List.of(new ComponentEvidence.Inputs(1, List.of(inputId))),
+        List.of(new HaltReports.Inputs(1, List.of(inputId))),
         digests,
         histories,
         delivered.isEmpty()

@@ -39,7 +39,7 @@ final class CompilerOptions {
               "io.bumpless.engine.Rehearsal",
               "io.bumpless.engine.loader.",
               "io.bumpless.engine.rehearsal.",
-              "io.bumpless.engine.state.ImageHeader",
+              "io.bumpless.engine.state.SnapshotHeader",
               "io.bumpless.gateway.Gateway::create",
               "io.bumpless.gateway.Gateway::sendStatus",
               "io.bumpless.gateway.delivery.log.Segment",

@@ -23,10 +23,10 @@ record LineageCheck(
     Map<String, LogMarkers> peerMarkers,
     int blankLogCount,
     int managerCount) {
-  /** Replays {@code image}, which blocks. */
-  static LogLineage readLineage(ReplicatedLog.StateMachine stateMachine, RaftImage image)
+  /** Replays {@code raftState}, which blocks. */
+  static LogLineage readLineage(ReplicatedLog.StateMachine stateMachine, RaftState raftState)
       throws IOException {
-    return stateMachine.readLineage(image.getSnapshotState(), image.decodeEntries());
+    return stateMachine.readLineage(raftState.getSnapshotState(), raftState.decodeEntries());
   }
 
   boolean hasConflict() {

@@ -38,10 +38,10 @@ final class RaftDirectory {
   /**
    * What is readable on disk.
    *
-   * @param corruption why {@code image} is only a prefix of what was stored, or null
+   * @param corruption why {@code raftState} is only a prefix of what was stored, or null
    * @param isLastEntryTorn true if the corruption is only an append that was interrupted
    */
-  record Content(RaftImage image, @Nullable Exception corruption, boolean isLastEntryTorn) {}
+  record Content(RaftState raftState, @Nullable Exception corruption, boolean isLastEntryTorn) {}
 
   RaftDirectory(Path dataDirectory) {
     root = dataDirectory.resolve("raft");
@@ -68,8 +68,8 @@ final class RaftDirectory {
             .flatMap(file -> SegmentFile.parseName(file).stream())
             .sorted(Comparator.comparingLong(SegmentFile::firstIndex))
             .toList();
-    RaftImage.Snapshot snapshot = null;
-    List<RaftImage.Entry> entries = new ArrayList<>();
+    RaftState.Snapshot snapshot = null;
+    List<RaftState.Entry> entries = new ArrayList<>();
     Exception corruption = null;
     boolean isLastEntryTorn = false;
     try {
@@ -84,30 +84,31 @@ final class RaftDirectory {
       corruption = e;
     }
     // The stored term has no checksum, but cannot precede that of the last entry.
-    long term = Math.max(0, new RaftImage(0, snapshot, entries).getLogEnd().getTerm());
+    long term = Math.max(0, new RaftState(0, snapshot, entries).getLogEnd().getTerm());
     try {
       term = Math.max(term, readTerm(!segments.isEmpty()));
     } catch (CorruptedFileException e) {
       corruption = e;
       isLastEntryTorn = false;
     }
-    return new Content(new RaftImage(term, snapshot, entries), corruption, isLastEntryTorn);
+    return new Content(new RaftState(term, snapshot, entries), corruption, isLastEntryTorn);
   }
 
   /**
-   * Replaces all files with {@code image}. After a crash, either the old or the new ones remain.
+   * Replaces all files with {@code raftState}. After a crash, either the old or the new ones
+   * remain.
    */
-  void replaceContent(RaftImage image) throws IOException {
+  void replaceContent(RaftState raftState) throws IOException {
     FileUtils.deleteFully(stagedRoot);
     FileUtils.deleteFully(replacedRoot);
     try (RaftStorage storage = openStorage(stagedRoot)) {
-      if (image.snapshot() != null) {
-        SnapshotFiles.writeSnapshot(openSnapshots(storage), image.snapshot());
+      if (raftState.snapshot() != null) {
+        SnapshotFiles.writeSnapshot(openSnapshots(storage), raftState.snapshot());
       }
-      if (!image.entries().isEmpty()) {
-        writeEntries(storage, image.entries());
+      if (!raftState.entries().isEmpty()) {
+        writeEntries(storage, raftState.entries());
       }
-      storage.getMetadataFile().persist(RaftStorageMetadata.valueOf(image.term(), null));
+      storage.getMetadataFile().persist(RaftStorageMetadata.valueOf(raftState.term(), null));
     }
     if (Files.exists(root)) {
       Files.move(root, replacedRoot);
@@ -187,7 +188,7 @@ final class RaftDirectory {
     return root.resolve(RatisSettings.GROUP_ID.getUuid().toString());
   }
 
-  private static void writeEntries(RaftStorage storage, List<RaftImage.Entry> entries)
+  private static void writeEntries(RaftStorage storage, List<RaftState.Entry> entries)
       throws IOException {
     Path directory = storage.getStorageDir().getCurrentDir().toPath();
     int largestBytes = entries.stream().mapToInt(entry -> entry.encoded().length).max().orElse(0);
@@ -198,7 +199,7 @@ final class RaftDirectory {
             Long.MAX_VALUE,
             RatisSettings.PREALLOCATED_SIZE.getSize(),
             ByteBuffer.allocateDirect(largestBytes + RatisSettings.ENTRY_FRAMING_BYTES))) {
-      for (RaftImage.Entry entry : entries) {
+      for (RaftState.Entry entry : entries) {
         output.write(LogEntryProto.parseFrom(entry.encoded()));
       }
     }

@@ -10,19 +10,22 @@ interface RaftSource {
   Position getPosition(long requestId);
 
   /** Returns a consistent copy, or nothing if the log changed meanwhile. It may block. */
-  Optional<RaftImage> captureImage();
+  Optional<RaftState> captureRaftState();
 
-  static RaftSource ofImage(RaftImage image) {
+  static RaftSource ofRaftState(RaftState raftState) {
     return new RaftSource() {
       @Override
       public Position getPosition(long requestId) {
         return new Position(
-            requestId, image.term(), image.getLogEnd().getTerm(), image.getLogEnd().getIndex());
+            requestId,
+            raftState.term(),
+            raftState.getLogEnd().getTerm(),
+            raftState.getLogEnd().getIndex());
       }
 
       @Override
-      public Optional<RaftImage> captureImage() {
-        return Optional.of(image);
+      public Optional<RaftState> captureRaftState() {
+        return Optional.of(raftState);
       }
     };
   }

@@ -9,10 +9,10 @@ import io.bumpless.node.raft.RunningServer.Leadership;
 import io.bumpless.protocol.LogMarkers;
 import io.bumpless.protocol.ManagerPeerMessage;
 import io.bumpless.protocol.ManagerPeerMessage.BrokenLinks;
-import io.bumpless.protocol.ManagerPeerMessage.FetchImage;
-import io.bumpless.protocol.ManagerPeerMessage.ImageChunk;
+import io.bumpless.protocol.ManagerPeerMessage.FetchRaftState;
 import io.bumpless.protocol.ManagerPeerMessage.Position;
 import io.bumpless.protocol.ManagerPeerMessage.QueryReachability;
+import io.bumpless.protocol.ManagerPeerMessage.RaftStateChunk;
 import io.bumpless.protocol.ManagerPeerMessage.Reachability;
 import io.bumpless.protocol.ManagerPeerMessage.Recover;
 import io.bumpless.runtime.Environment;
@@ -55,7 +55,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
   private final PeerProber prober;
   private final Credential credential;
   private final RaftDirectory directory;
-  private final ImageServer imageServer;
+  private final RaftStateServer raftStateServer;
   private final LeadershipTransfer transfer;
   private final ManagerLinks links;
   private @Nullable StateMachine stateMachine;
@@ -88,7 +88,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     connectedCertificate = credential.certificate();
     checkedRevocationCount = credential.getRevocationCount();
     directory = new RaftDirectory(dataDirectory.toAbsolutePath());
-    imageServer = new ImageServer(environment);
+    raftStateServer = new RaftStateServer(environment);
     transfer =
         new LeadershipTransfer(environment.transport(), getPeerNames(), this::transferLeadership);
     peerResolver = new PeerResolverProvider(name -> this.cluster.getMember(name));
@@ -105,16 +105,17 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     environment
         .scheduler()
         .submit(
-            Scheduler.Lane.CONTROL,
+            Scheduler.Executor.CONTROL,
             () -> {
               RaftDirectory.Content content = directory.readContent();
               if (content.corruption() == null) {
                 stateMachine.checkStoredLog(
-                    content.image().getSnapshotState(), content.image().decodeEntries());
+                    content.raftState().getSnapshotState(), content.raftState().decodeEntries());
               }
               return content;
             },
-            content -> readLineage(content.image(), lineage -> startRecovery(content, lineage)));
+            content ->
+                readLineage(content.raftState(), lineage -> startRecovery(content, lineage)));
     environment.scheduler().scheduleRepeating(POLL_INTERVAL_NS, this::runPeriodicTasks);
     environment
         .scheduler()
@@ -129,7 +130,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
         .scheduleRepeating(
             LeadershipTransfer.ROUND_INTERVAL_NS,
             () -> links.sendReport(reportedLeadership.leader()));
-    environment.scheduler().scheduleRepeating(VERIFICATION_INTERVAL_NS, this::verifyImage);
+    environment.scheduler().scheduleRepeating(VERIFICATION_INTERVAL_NS, this::verifyRaftState);
   }
 
   @Override
@@ -191,14 +192,14 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     switch (message) {
       case Recover request ->
           handleRecover(sender, request, source.getPosition(request.requestId()));
-      case FetchImage request -> imageServer.handleFetch(sender, request, source);
+      case FetchRaftState request -> raftStateServer.handleFetch(sender, request, source);
       case BrokenLinks report -> links.handleReport(sender, report);
       case QueryReachability query -> transfer.handleQuery(sender, query);
       case Reachability reply -> transfer.handleReply(sender, reply);
       case Position position ->
           Optional.ofNullable(recovery)
               .ifPresent(active -> active.handlePosition(sender, position));
-      case ImageChunk chunk ->
+      case RaftStateChunk chunk ->
           Optional.ofNullable(recovery).ifPresent(active -> active.handleChunk(sender, chunk));
     }
   }
@@ -221,7 +222,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
       environment
           .scheduler()
           .execute(
-              Scheduler.Lane.CONTROL,
+              Scheduler.Executor.CONTROL,
               () -> running.raiseTerm(sender, request.minimumTerm()),
               () -> {});
     }
@@ -242,16 +243,19 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     RunningServer running = requireNonNull(server);
     environment
         .scheduler()
-        .execute(Scheduler.Lane.LOG, () -> running.transferLeadership(successor), () -> {});
+        .execute(Scheduler.Executor.LOG, () -> running.transferLeadership(successor), () -> {});
   }
 
   /** Reads nothing in a cluster whose data directories have always named their authority. */
-  private void readLineage(RaftImage image, Consumer<LogLineage> onLineage) {
+  private void readLineage(RaftState raftState, Consumer<LogLineage> onLineage) {
     if (cluster.authorityFingerprint().isEmpty()) {
       StateMachine reader = requireNonNull(stateMachine);
       environment
           .scheduler()
-          .submit(Scheduler.Lane.CONTROL, () -> LineageCheck.readLineage(reader, image), onLineage);
+          .submit(
+              Scheduler.Executor.CONTROL,
+              () -> LineageCheck.readLineage(reader, raftState),
+              onLineage);
     } else {
       onLineage.accept(LogLineage.EMPTY);
     }
@@ -272,9 +276,9 @@ public final class RatisLog implements ReplicatedLog, Closeable {
       diskDefect = problem;
     }
     LOG.info("waiting for the Raft positions of {} before voting", peers);
-    source = RaftSource.ofImage(content.image());
+    source = RaftSource.ofRaftState(content.raftState());
     storedMarkers = lineage.identity();
-    queryPeers(content, lineage, content.image().term());
+    queryPeers(content, lineage, content.raftState().term());
   }
 
   private void queryPeers(RaftDirectory.Content content, LogLineage lineage, long minimumTerm) {
@@ -282,7 +286,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
         new VoterRecovery(
             environment,
             getPeerNames(),
-            content.image(),
+            content.raftState(),
             result -> verifyLineage(content, lineage, result));
     recovery.raiseTerm(minimumTerm);
     recovery.sendRequests();
@@ -292,16 +296,17 @@ public final class RatisLog implements ReplicatedLog, Closeable {
       RaftDirectory.Content content, LogLineage local, VoterRecovery.Result result) {
     Map<String, LogMarkers> peerMarkers = requireNonNull(recovery).getPeerMarkers();
     boolean isLocalLogBlank =
-        content.image().getLogEnd().getIndex() >= 0 && local.identity().equals(LogMarkers.EMPTY);
+        content.raftState().getLogEnd().getIndex() >= 0
+            && local.identity().equals(LogMarkers.EMPTY);
     int blankLogCount = recovery.countBlankLogs() + (isLocalLogBlank ? 1 : 0);
     recovery = null;
-    source = RaftSource.ofImage(content.image().withTerm(result.term()));
+    source = RaftSource.ofRaftState(content.raftState().withTerm(result.term()));
     Consumer<LogLineage> verify =
         mostRecent -> {
           var check =
               new LineageCheck(
                   mostRecent,
-                  result.peerImage() == null,
+                  result.peerRaftState() == null,
                   local.identity(),
                   peerMarkers,
                   blankLogCount,
@@ -328,43 +333,45 @@ public final class RatisLog implements ReplicatedLog, Closeable {
                 .schedule(CONFLICT_RETRY_NS, () -> queryPeers(content, local, result.term()));
           }
         };
-    if (result.peerImage() == null) {
+    if (result.peerRaftState() == null) {
       verify.accept(local);
     } else {
-      readLineage(result.peerImage(), verify);
+      readLineage(result.peerRaftState(), verify);
     }
   }
 
   private void finishRecovery(RaftDirectory.Content content, VoterRecovery.Result result) {
-    RaftImage image = Objects.requireNonNullElse(result.peerImage(), content.image());
+    RaftState raftState = Objects.requireNonNullElse(result.peerRaftState(), content.raftState());
     if (content.corruption() != null
         && !content.isLastEntryTorn()
-        && image.getLogEnd().getIndex() < 0) {
+        && raftState.getLogEnd().getIndex() < 0) {
       throw new IllegalStateException(
           directory.getRoot() + " is unreadable, and no peer has a log", content.corruption());
     }
     diskDefect = null;
-    source = RaftSource.ofImage(image.withTerm(result.term()));
-    LOG.info("recovered Raft term {} and a log that ends at {}", result.term(), image.getLogEnd());
+    source = RaftSource.ofRaftState(raftState.withTerm(result.term()));
+    LOG.info(
+        "recovered Raft term {} and a log that ends at {}", result.term(), raftState.getLogEnd());
     environment
         .scheduler()
         .execute(
-            Scheduler.Lane.CONTROL,
+            Scheduler.Executor.CONTROL,
             () -> {
-              if (result.peerImage() != null || content.corruption() != null) {
-                directory.replaceContent(image);
+              if (result.peerRaftState() != null || content.corruption() != null) {
+                directory.replaceContent(raftState);
               }
               directory.abstainThroughTerm(result.term(), environment.nodeName());
             },
             () -> {
-              // Ratis can vote before its start returns, and the disk image is then out of date.
+              // Ratis can vote before its start returns, and the disk Raft state is then out of
+              // date.
               source = null;
-              // Ratis's threads inherit the priority of this lane; any other would starve
+              // Ratis's threads inherit the priority of this executor; any other would starve
               // elections.
               environment
                   .scheduler()
                   .submit(
-                      Scheduler.Lane.LOG,
+                      Scheduler.Executor.LOG,
                       this::startServer,
                       started -> source = started.orElse(null));
             });
@@ -400,7 +407,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     if (server != null) {
       server.getFollowers().sampleCommitIndex(environment.clock().getMonotonicNs());
     }
-    imageServer.releaseIdleCaptures();
+    raftStateServer.releaseIdleCaptures();
     reportLeadership();
     probeSilentPeers();
   }
@@ -408,10 +415,10 @@ public final class RatisLog implements ReplicatedLog, Closeable {
   /**
    * A follower that answers but lags may be refusing a corrupt snapshot, which a capture replaces.
    */
-  private void verifyImage() {
+  private void verifyRaftState() {
     RunningServer running = server;
     if (running != null && !isClosed && running.getFollowers().hasLaggingFollower()) {
-      environment.scheduler().submit(Scheduler.Lane.DISK, running::captureImage, _ -> {});
+      environment.scheduler().submit(Scheduler.Executor.DISK, running::captureRaftState, _ -> {});
     }
   }
 
@@ -426,7 +433,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
   }
 
   /**
-   * Closing a leader's connection blocks for 6 s, for which a lane would hold up changes and
+   * Closing a leader's connection blocks for 6 s, for which an executor would hold up changes and
    * repair.
    */
   private void reconnectPeers(List<Member> peers) {

@@ -189,12 +189,12 @@ final class RunningServer implements RaftSource, Closeable {
 
   /** Reads through Ratis, because a leader sends entries to peers before they are in its files. */
   @Override
-  public Optional<RaftImage> captureImage() {
+  public Optional<RaftState> captureRaftState() {
     RaftLog log = division.getRaftLog();
     TermIndex end = getLogEnd();
     try {
-      RaftImage.Snapshot snapshot = adapter.readLatestSnapshot();
-      List<RaftImage.Entry> entries = new ArrayList<>();
+      RaftState.Snapshot snapshot = adapter.readLatestSnapshot();
+      List<RaftState.Entry> entries = new ArrayList<>();
       for (long index = snapshot == null ? 0 : snapshot.index() + 1;
           index <= end.getIndex();
           index++) {
@@ -202,11 +202,11 @@ final class RunningServer implements RaftSource, Closeable {
         if (entry == null) {
           return Optional.empty();
         }
-        entries.add(new RaftImage.Entry(entry.getTerm(), index, entry.toByteArray()));
+        entries.add(new RaftState.Entry(entry.getTerm(), index, entry.toByteArray()));
       }
       // By Raft's log matching property, an unchanged last entry implies an unchanged prefix.
       return entries.isEmpty() || log.contains(end)
-          ? Optional.of(new RaftImage(division.getInfo().getCurrentTerm(), snapshot, entries))
+          ? Optional.of(new RaftState(division.getInfo().getCurrentTerm(), snapshot, entries))
           : Optional.empty();
     } catch (IOException e) {
       LOG.warn("cannot copy the Raft log for a recovering peer; writing a new snapshot", e);

@@ -41,7 +41,7 @@ record SegmentFile(Path path, long firstIndex, long lastIndex) {
    * @return true if an interrupted append follows the last entry
    * @throws CorruptedFileException after appending the entries that precede the damage
    */
-  boolean readEntries(long startIndex, List<RaftImage.Entry> entries) throws IOException {
+  boolean readEntries(long startIndex, List<RaftState.Entry> entries) throws IOException {
     byte[] content = Files.readAllBytes(path);
     int headerBytes = SegmentedRaftLogFormat.getHeaderLength();
     int offset =
@@ -70,7 +70,7 @@ record SegmentFile(Path path, long firstIndex, long lastIndex) {
             path.toFile(), "the log has no entry at index " + Math.min(index, expectedIndex));
       }
       if (index == expectedIndex) {
-        entries.add(new RaftImage.Entry(entry.getTerm(), index, encoded));
+        entries.add(new RaftState.Entry(entry.getTerm(), index, encoded));
       }
       offset = endOffset;
     }

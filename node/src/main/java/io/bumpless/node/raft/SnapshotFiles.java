@@ -20,7 +20,7 @@ final class SnapshotFiles {
   private SnapshotFiles() {}
 
   /** Throws {@link CorruptedFileException} only for a failed checksum or an invalid digest file. */
-  static RaftImage.@Nullable Snapshot readLatest(Path directory) throws IOException {
+  static RaftState.@Nullable Snapshot readLatest(Path directory) throws IOException {
     Path latest = null;
     MD5Hash expectedDigest = null;
     for (Path file : listSnapshots(directory)) {
@@ -39,10 +39,10 @@ final class SnapshotFiles {
       throw new CorruptedFileException(latest.toFile(), "it does not match its checksum");
     }
     TermIndex position = getPosition(latest);
-    return new RaftImage.Snapshot(position.getTerm(), position.getIndex(), state);
+    return new RaftState.Snapshot(position.getTerm(), position.getIndex(), state);
   }
 
-  static void writeSnapshot(SimpleStateMachineStorage storage, RaftImage.Snapshot snapshot)
+  static void writeSnapshot(SimpleStateMachineStorage storage, RaftState.Snapshot snapshot)
       throws IOException {
     File file = storage.getSnapshotFile(snapshot.term(), snapshot.index());
     // The digest comes first, so that a crash never leaves a snapshot without one.

@@ -91,7 +91,7 @@ final class StateMachineAdapter extends BaseStateMachine {
     return lease;
   }
 
-  RaftImage.@Nullable Snapshot readLatestSnapshot() throws IOException {
+  RaftState.@Nullable Snapshot readLatestSnapshot() throws IOException {
     return SnapshotFiles.readLatest(requireNonNull(directory).getStateMachineDir().toPath());
   }
 
@@ -125,7 +125,7 @@ final class StateMachineAdapter extends BaseStateMachine {
     byte[] state = capture.join().get();
     try {
       SnapshotFiles.writeSnapshot(
-          snapshots, new RaftImage.Snapshot(applied.getTerm(), applied.getIndex(), state));
+          snapshots, new RaftState.Snapshot(applied.getTerm(), applied.getIndex(), state));
     } catch (IOException e) {
       // Ratis would only log it.
       stopNode("cannot write the Raft snapshot", e);
@@ -163,7 +163,7 @@ final class StateMachineAdapter extends BaseStateMachine {
 
   private void restoreLatestSnapshot() throws IOException {
     snapshots.loadLatestSnapshot();
-    RaftImage.Snapshot snapshot = readLatestSnapshot();
+    RaftState.Snapshot snapshot = readLatestSnapshot();
     if (snapshot != null) {
       eventLoop.execute(() -> target.restoreSnapshot(snapshot.index(), snapshot.state()));
       setLastAppliedTermIndex(TermIndex.valueOf(snapshot.term(), snapshot.index()));

@@ -3,9 +3,9 @@ package io.bumpless.node.raft;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.protocol.LogMarkers;
-import io.bumpless.protocol.ManagerPeerMessage.FetchImage;
-import io.bumpless.protocol.ManagerPeerMessage.ImageChunk;
+import io.bumpless.protocol.ManagerPeerMessage.FetchRaftState;
 import io.bumpless.protocol.ManagerPeerMessage.Position;
+import io.bumpless.protocol.ManagerPeerMessage.RaftStateChunk;
 import io.bumpless.protocol.ManagerPeerMessage.Recover;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.transfer.LinkProgress;
@@ -41,7 +41,7 @@ final class VoterRecovery {
 
   private final Environment environment;
   private final List<String> peers;
-  private final RaftImage localImage;
+  private final RaftState localRaftState;
   private final Consumer<Result> onCompletion;
   private final Map<String, Position> positions = new TreeMap<>();
   private final ByteArrayOutputStream receivedBytes = new ByteArrayOutputStream();
@@ -49,7 +49,7 @@ final class VoterRecovery {
   private long lastProgressNs;
   private long lastFetchNs;
 
-  /** The link to {@link #imageSource}. */
+  /** The link to {@link #raftStateSource}. */
   private @Nullable LinkProgress link;
 
   /** The term that answers must have reached if a peer is silent, or 0 before it is chosen. */
@@ -58,31 +58,31 @@ final class VoterRecovery {
   /** The highest fence of this manager or a peer. Ratis starts in no earlier term. */
   private long minimumTerm;
 
-  private @Nullable String imageSource;
+  private @Nullable String raftStateSource;
 
   /** The source of the last attempt that failed. A peer with an equal log is preferred to it. */
   private @Nullable String failedSource;
 
-  /** The term to adopt, and a peer's image if that is more recent than the local one. */
-  record Result(long term, @Nullable RaftImage peerImage) {}
+  /** The term to adopt, and a peer's Raft state if that is more recent than the local one. */
+  record Result(long term, @Nullable RaftState peerRaftState) {}
 
   VoterRecovery(
       Environment environment,
       List<String> peers,
-      RaftImage localImage,
+      RaftState localRaftState,
       Consumer<Result> onCompletion) {
     this.environment = environment;
     this.peers = peers;
-    this.localImage = localImage;
+    this.localRaftState = localRaftState;
     this.onCompletion = onCompletion;
-    minimumTerm = localImage.term();
+    minimumTerm = localRaftState.term();
     startAttempt();
   }
 
   /** Sends the requests that are unanswered. Call it periodically until completion. */
   void sendRequests() {
     long nowNs = environment.clock().getMonotonicNs();
-    if (imageSource != null && requireNonNull(link).checkProgress()) {
+    if (raftStateSource != null && requireNonNull(link).checkProgress()) {
       lastProgressNs = nowNs;
       lastFetchNs = nowNs;
     }
@@ -90,8 +90,8 @@ final class VoterRecovery {
       startAttempt();
     }
     if (peers.isEmpty()) {
-      onCompletion.accept(new Result(localImage.term(), null));
-    } else if (imageSource == null) {
+      onCompletion.accept(new Result(localRaftState.term(), null));
+    } else if (raftStateSource == null) {
       if (fenceTerm == 0 && hasQuorumInTerm(0) && nowNs - lastProgressNs >= FENCE_DELAY_NS) {
         // PreVoteInterceptor ensures that no manager is in a later term than this.
         fenceTerm = getHighestTerm() + 1;
@@ -100,7 +100,7 @@ final class VoterRecovery {
       }
       peers.forEach(peer -> environment.transport().send(peer, new Recover(requestId, fenceTerm)));
     } else if (nowNs - lastFetchNs > CHUNK_RETRY_NS) {
-      fetchChunk(imageSource);
+      fetchChunk(raftStateSource);
     }
   }
 
@@ -120,7 +120,7 @@ final class VoterRecovery {
    * of every disk. Returns the reason instead if a peer shows that the log is missing.
    */
   Optional<String> trustLocalLog() {
-    if (localImage.getLogEnd().getIndex() < 0
+    if (localRaftState.getLogEnd().getIndex() < 0
         && positions.values().stream().anyMatch(position -> position.lastIndex() >= 0)) {
       return Optional.of("its log is empty, although that of another manager is not");
     }
@@ -146,7 +146,7 @@ final class VoterRecovery {
   }
 
   void handlePosition(String peer, Position position) {
-    if (position.requestId() != requestId || imageSource != null || !peers.contains(peer)) {
+    if (position.requestId() != requestId || raftStateSource != null || !peers.contains(peer)) {
       return;
     }
     if (positions.put(peer, position) == null) {
@@ -160,19 +160,19 @@ final class VoterRecovery {
             positions.entrySet(),
             Comparator.comparing((Map.Entry<String, Position> entry) -> getLogEnd(entry.getValue()))
                 .thenComparing(entry -> !entry.getKey().equals(failedSource)));
-    if (getLogEnd(mostRecent.getValue()).compareTo(localImage.getLogEnd()) <= 0) {
+    if (getLogEnd(mostRecent.getValue()).compareTo(localRaftState.getLogEnd()) <= 0) {
       onCompletion.accept(new Result(getHighestTerm(), null));
       return;
     }
-    imageSource = mostRecent.getKey();
-    link = new LinkProgress(environment.transport(), imageSource);
+    raftStateSource = mostRecent.getKey();
+    link = new LinkProgress(environment.transport(), raftStateSource);
     lastProgressNs = environment.clock().getMonotonicNs();
-    fetchChunk(imageSource);
+    fetchChunk(raftStateSource);
   }
 
-  void handleChunk(String peer, ImageChunk chunk) {
+  void handleChunk(String peer, RaftStateChunk chunk) {
     if (chunk.requestId() != requestId
-        || !peer.equals(imageSource)
+        || !peer.equals(raftStateSource)
         || chunk.offset() != receivedBytes.size()) {
       return;
     }
@@ -182,12 +182,12 @@ final class VoterRecovery {
       fetchChunk(peer);
       return;
     }
-    RaftImage image = ImageServer.CODEC.decode(receivedBytes.toByteArray());
-    if (image.getLogEnd().compareTo(getLogEnd(requireNonNull(positions.get(peer)))) < 0) {
+    RaftState raftState = RaftStateServer.CODEC.decode(receivedBytes.toByteArray());
+    if (raftState.getLogEnd().compareTo(getLogEnd(requireNonNull(positions.get(peer)))) < 0) {
       startAttempt();
       return;
     }
-    onCompletion.accept(new Result(Math.max(getHighestTerm(), image.term()), image));
+    onCompletion.accept(new Result(Math.max(getHighestTerm(), raftState.term()), raftState));
   }
 
   private void startAttempt() {
@@ -195,8 +195,8 @@ final class VoterRecovery {
     lastProgressNs = environment.clock().getMonotonicNs();
     positions.clear();
     receivedBytes.reset();
-    failedSource = imageSource;
-    imageSource = null;
+    failedSource = raftStateSource;
+    raftStateSource = null;
   }
 
   /** Returns true if the peers that have reached {@code term} intersect every majority. */
@@ -213,7 +213,7 @@ final class VoterRecovery {
 
   private void fetchChunk(String peer) {
     lastFetchNs = environment.clock().getMonotonicNs();
-    environment.transport().send(peer, new FetchImage(requestId, receivedBytes.size()));
+    environment.transport().send(peer, new FetchRaftState(requestId, receivedBytes.size()));
   }
 
   private static TermIndex getLogEnd(Position position) {

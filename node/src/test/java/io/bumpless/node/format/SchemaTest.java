@@ -46,7 +46,7 @@ class SchemaTest {
             FormatVersions.NODE_PROTOCOL,
             FormatVersions.NODE_PROTOCOL,
             "protocol.Message",
-            "node.raft.RaftImage"),
+            "node.raft.RaftState"),
         new Format(
             "assignment",
             FormatVersions.ASSIGNMENT,

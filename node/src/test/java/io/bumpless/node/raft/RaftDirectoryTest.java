@@ -36,7 +36,7 @@ class RaftDirectoryTest {
   @BeforeEach
   void writeLog() throws IOException {
     Random random = new Random(1);
-    List<RaftImage.Entry> entries = new ArrayList<>();
+    List<RaftState.Entry> entries = new ArrayList<>();
     for (int sizeBytes : new int[] {20, 20_000, 20, 20_000}) {
       byte[] content = new byte[sizeBytes];
       random.nextBytes(content);
@@ -49,13 +49,13 @@ class RaftDirectoryTest {
                   StateMachineLogEntryProto.newBuilder().setLogData(ByteString.copyFrom(content)))
               .build()
               .toByteArray();
-      entries.add(new RaftImage.Entry(3, index, encoded));
+      entries.add(new RaftState.Entry(3, index, encoded));
       entryOffsets.add(endOffset);
       endOffset += CodedOutputStream.computeByteArraySizeNoTag(encoded) + Integer.BYTES;
     }
     directory = new RaftDirectory(root);
     directory.readContent();
-    directory.replaceContent(new RaftImage(3, new RaftImage.Snapshot(2, 9, new byte[5]), entries));
+    directory.replaceContent(new RaftState(3, new RaftState.Snapshot(2, 9, new byte[5]), entries));
     groupDirectory = directory.getRoot().resolve(RatisSettings.GROUP_ID.getUuid().toString());
     segmentFile = groupDirectory.resolve("current/log_inprogress_10");
   }
@@ -148,7 +148,7 @@ class RaftDirectoryTest {
       snapshots.init(storage);
       Files.writeString(snapshotDirectory.resolve("snapshot.2_9.md5"), "corrupt");
 
-      SnapshotFiles.writeSnapshot(snapshots, new RaftImage.Snapshot(3, 12, new byte[5]));
+      SnapshotFiles.writeSnapshot(snapshots, new RaftState.Snapshot(3, 12, new byte[5]));
 
       assertThat(snapshots.getLatestSnapshot().getIndex()).isEqualTo(12);
       assertThat(SnapshotFiles.readLatest(snapshotDirectory).index()).isEqualTo(12);
@@ -158,8 +158,8 @@ class RaftDirectoryTest {
   private void assertIntact() throws IOException {
     RaftDirectory.Content content = directory.readContent();
     assertThat(content.corruption()).isNull();
-    assertThat(content.image().term()).isEqualTo(3);
-    assertThat(content.image().snapshot().index()).isEqualTo(9);
-    assertThat(content.image().entries()).hasSameSizeAs(entryOffsets);
+    assertThat(content.raftState().term()).isEqualTo(3);
+    assertThat(content.raftState().snapshot().index()).isEqualTo(9);
+    assertThat(content.raftState().entries()).hasSameSizeAs(entryOffsets);
   }
 }

@@ -2,9 +2,9 @@ package io.bumpless.node.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.bumpless.protocol.ManagerPeerMessage.FetchImage;
-import io.bumpless.protocol.ManagerPeerMessage.ImageChunk;
+import io.bumpless.protocol.ManagerPeerMessage.FetchRaftState;
 import io.bumpless.protocol.ManagerPeerMessage.Position;
+import io.bumpless.protocol.ManagerPeerMessage.RaftStateChunk;
 import io.bumpless.protocol.ManagerPeerMessage.Recover;
 import io.bumpless.protocol.Message;
 import io.bumpless.runtime.Clock;
@@ -21,8 +21,8 @@ import org.junit.jupiter.api.Test;
 
 /** Recovers one of five managers from an empty disk. */
 class VoterRecoveryTest implements Transport, Clock {
-  private static final RaftImage PEER_IMAGE =
-      new RaftImage(7, null, List.of(new RaftImage.Entry(6, 0, new byte[1])));
+  private static final RaftState PEER_RAFT_STATE =
+      new RaftState(7, null, List.of(new RaftState.Entry(6, 0, new byte[1])));
 
   private final Map<String, Message> lastMessages = new TreeMap<>();
   private final List<VoterRecovery.Result> results = new ArrayList<>();
@@ -33,9 +33,9 @@ class VoterRecoveryTest implements Transport, Clock {
   @BeforeEach
   void startRecovery() {
     Environment environment = new Environment("self", this, null, this, null, new Random(1));
-    RaftImage emptyImage = new RaftImage(0, null, List.of());
+    RaftState emptyRaftState = new RaftState(0, null, List.of());
     recovery =
-        new VoterRecovery(environment, List.of("a", "b", "c", "d"), emptyImage, results::add);
+        new VoterRecovery(environment, List.of("a", "b", "c", "d"), emptyRaftState, results::add);
     recovery.sendRequests();
     requestId = ((Recover) lastMessages.get("a")).requestId();
   }
@@ -81,10 +81,11 @@ class VoterRecoveryTest implements Transport, Clock {
     recovery.handlePosition("c", new Position(requestId, 7, 6, 0));
     assertThat(results).isEmpty();
 
-    byte[] image = ImageServer.CODEC.encode(PEER_IMAGE);
-    recovery.handleChunk("c", new ImageChunk(requestId, image.length, 0, image));
+    byte[] raftState = RaftStateServer.CODEC.encode(PEER_RAFT_STATE);
+    recovery.handleChunk("c", new RaftStateChunk(requestId, raftState.length, 0, raftState));
     assertThat(results.getFirst().term()).isEqualTo(7);
-    assertThat(results.getFirst().peerImage().getLogEnd()).isEqualTo(PEER_IMAGE.getLogEnd());
+    assertThat(results.getFirst().peerRaftState().getLogEnd())
+        .isEqualTo(PEER_RAFT_STATE.getLogEnd());
   }
 
   @Test
@@ -93,7 +94,7 @@ class VoterRecoveryTest implements Transport, Clock {
     recovery.handlePosition("b", new Position(requestId, 6, 6, 50));
     recovery.handlePosition("c", new Position(requestId, 6, 5, 40));
     addEmptyPositions(6, "d");
-    assertThat(lastMessages.get("b")).isEqualTo(new FetchImage(requestId, 0));
+    assertThat(lastMessages.get("b")).isEqualTo(new FetchRaftState(requestId, 0));
 
     nowNs += TimeUnit.MINUTES.toNanos(1);
     recovery.sendRequests();
@@ -109,7 +110,7 @@ class VoterRecoveryTest implements Transport, Clock {
       for (String peer : List.of("a", "b", "c", "d")) {
         recovery.handlePosition(peer, new Position(requestId, 7, 6, 0));
       }
-      assertThat(lastMessages.get(expectedSource)).isEqualTo(new FetchImage(requestId, 0));
+      assertThat(lastMessages.get(expectedSource)).isEqualTo(new FetchRaftState(requestId, 0));
 
       nowNs += TimeUnit.MINUTES.toNanos(1);
       recovery.sendRequests();

@@ -1,10 +1,10 @@
 package io.bumpless.protocol.api;
 
 /**
- * The image of a component's state after {@code tick}, on the disk of {@code worker}.
+ * The snapshot of a component's state after {@code tick}, on the disk of {@code worker}.
  *
- * @param isReady true once the image is written and can be read
- * @param crc32c the unsigned CRC-32C of the image; 0 until it is ready
+ * @param isReady true once the snapshot is written and can be read
+ * @param crc32c the unsigned CRC-32C of the snapshot; 0 until it is ready
  */
 public record StateExport(
     long id, String worker, long tick, long sizeBytes, boolean isReady, long crc32c) {}

@@ -1,7 +1,7 @@
 package io.bumpless.protocol.api;
 
 /**
- * Asks for an image of the current state of {@code component}.
+ * Asks for a snapshot of the current state of {@code component}.
  *
  * @param id chosen at random by the client
  */

@@ -5,15 +5,15 @@ import java.util.List;
 import java.util.Objects;
 
 /**
- * A state image that an operator uploads, so that a change can start components from it.
+ * A snapshot that an operator uploads, so that a change can start components from it.
  *
  * @param id chosen at random by the client
- * @param crc32c the unsigned CRC-32C of the image
- * @param parts empty for one image. Otherwise the upload is these images one after another, and
- *     each component starts from its own
+ * @param crc32c the unsigned CRC-32C of the snapshot
+ * @param parts empty for one snapshot. Otherwise the upload is these snapshots one after another,
+ *     and each component starts from its own
  */
 public record StateImport(long id, long sizeBytes, long crc32c, @Since(2) List<Part> parts) {
-  /** The image of one component. */
+  /** The snapshot of one component. */
   public record Part(String component, long sizeBytes) {}
 
   public StateImport {
@@ -33,7 +33,7 @@ public record StateImport(long id, long sizeBytes, long crc32c, @Since(2) List<P
     this(id, sizeBytes, crc32c, List.of());
   }
 
-  public long[] listImageSizes() {
+  public long[] listSnapshotSizes() {
     return parts.isEmpty()
         ? new long[] {sizeBytes}
         : parts.stream().mapToLong(Part::sizeBytes).toArray();

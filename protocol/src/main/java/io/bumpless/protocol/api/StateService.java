@@ -5,11 +5,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
- * The part of the {@link OperatorService} that exports and imports state images. The leader relays
+ * The part of the {@link OperatorService} that exports and imports snapshots. The leader relays
  * each chunk between the client and one worker and stores none, so a transfer survives its failure.
  */
 public interface StateService {
-  /** Chunks start at multiples of this, and only the last of an image is shorter. */
+  /** Chunks start at multiples of this, and only the last of a snapshot is shorter. */
   int CHUNK_BYTES = 1 << 20;
 
   CompletableFuture<StateExport> startExport(String user, StateExportRequest request);

@@ -1,4 +1,4 @@
 package io.bumpless.protocol.api;
 
-/** The image of a component's state after {@code tick}, on the disk of {@code worker}. */
+/** The snapshot of a component's state after {@code tick}, on the disk of {@code worker}. */
 public record StoredSnapshot(String worker, int streamId, long tick, long sizeBytes) {}

@@ -87,15 +87,16 @@ public sealed interface AssignmentEntry {
   }
 
   /** An import or restore point that the worker stores. */
-  record SavedStateEntry(WorkerAssignment.StoredImage image) implements AssignmentEntry {
+  record SavedStateEntry(WorkerAssignment.SavedStatePlan snapshot) implements AssignmentEntry {
     @Override
     public EntryKey getKey() {
-      return Kind.SAVED_STATE.createKey(image.selector().streamId(), image.selector().minTick());
+      return Kind.SAVED_STATE.createKey(
+          snapshot.selector().streamId(), snapshot.selector().minTick());
     }
   }
 
-  /** The last complete cut of the component or group {@code id}. A group has no image. */
-  record CutEntry(int id, long tick, TransferMessage.@Nullable Selector baseImage)
+  /** The last complete cut of the component or group {@code id}. A group has no snapshot. */
+  record CutEntry(int id, long tick, TransferMessage.@Nullable Selector baseSnapshot)
       implements AssignmentEntry {
     @Override
     public EntryKey getKey() {

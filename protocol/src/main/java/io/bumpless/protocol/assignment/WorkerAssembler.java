@@ -37,7 +37,7 @@ public final class WorkerAssembler extends Assembler<WorkerAssignment> {
 
   private final SortedValues<Epoch> epochs = new SortedValues<>();
   private final SortedValues<RegionPlan> regions = new SortedValues<>();
-  private final SortedValues<WorkerAssignment.StoredImage> savedStates = new SortedValues<>();
+  private final SortedValues<WorkerAssignment.SavedStatePlan> savedStates = new SortedValues<>();
   private final RouteTable routes = new RouteTable();
   private final Map<Integer, RegionLists> listsByRegion = new HashMap<>();
   private final Set<Integer> changedStreamIds = new HashSet<>();
@@ -54,14 +54,14 @@ public final class WorkerAssembler extends Assembler<WorkerAssignment> {
       entries.add(new ScheduleEntry(id, region.checkpoints()));
       for (ComponentPlan plan : region.components()) {
         entries.add(new ComponentEntry(id, plan.withCut(0, null)));
-        entries.add(new CutEntry(plan.streamId(), plan.cutTick(), plan.baseImage()));
+        entries.add(new CutEntry(plan.streamId(), plan.cutTick(), plan.baseSnapshot()));
       }
       region.fragments().forEach(plan -> entries.add(new FragmentEntry(id, plan)));
       region.preparations().forEach(plan -> entries.add(new PreparationEntry(id, plan)));
       entries.add(new DelayedChecksEntry(id, region.delayedChecks()));
     }
     entries.addAll(RouteTable.splitRoutes(assignment.routes()));
-    assignment.savedStates().forEach(image -> entries.add(new SavedStateEntry(image)));
+    assignment.savedStates().forEach(snapshot -> entries.add(new SavedStateEntry(snapshot)));
     return entries;
   }
 
@@ -90,7 +90,7 @@ public final class WorkerAssembler extends Assembler<WorkerAssignment> {
     switch (entry) {
       case WorkerSettings _ -> {}
       case EpochEntry(Epoch epoch) -> epochs.setValue(key, isAdded ? epoch : null);
-      case SavedStateEntry(var image) -> savedStates.setValue(key, isAdded ? image : null);
+      case SavedStateEntry(var snapshot) -> savedStates.setValue(key, isAdded ? snapshot : null);
       case RouteEntry route -> routes.indexEntry(route, isAdded);
       case RegionEntry _, ScheduleEntry _, DelayedChecksEntry _ -> changedRegionIds.add(key.id());
       case CutEntry _ -> changedStreamIds.add(key.id());
@@ -117,7 +117,7 @@ public final class WorkerAssembler extends Assembler<WorkerAssignment> {
       CutEntry cut = requireNonNull(findEntry(CutEntry.class, Kind.CUT.createKey(streamId)));
       editRegion(component.regionId())
           .components
-          .setValue(component.getKey(), component.plan().withCut(cut.tick(), cut.baseImage()));
+          .setValue(component.getKey(), component.plan().withCut(cut.tick(), cut.baseSnapshot()));
     }
   }
 

@@ -24,17 +24,17 @@ public final class ArtifactClient {
   final Environment environment;
   final ArtifactFiles files;
   final List<String> managers;
-  final IntFunction<Scheduler.Lane> lanesBySize;
+  final IntFunction<Scheduler.Executor> lanesBySize;
   private final Map<String, TransferWindow> windowsByManager = new HashMap<>();
   private final Map<String, ArtifactDownload> downloads = new LinkedHashMap<>();
   private long receivedBytes;
 
-  /** {@code lanesBySize} selects the lane that writes a JAR. */
+  /** {@code lanesBySize} selects the executor that writes a JAR. */
   public ArtifactClient(
       Environment environment,
       ArtifactFiles files,
       List<String> managers,
-      IntFunction<Scheduler.Lane> lanesBySize) {
+      IntFunction<Scheduler.Executor> lanesBySize) {
     this.environment = environment;
     this.files = files;
     this.managers = managers;

@@ -211,7 +211,8 @@ final class ArtifactDownload {
       client
           .environment
           .scheduler()
-          .submit(current.lane, current.writer::commitFile, actual -> handleHash(current, actual));
+          .submit(
+              current.executor, current.writer::commitFile, actual -> handleHash(current, actual));
     }
   }
 
@@ -242,7 +243,7 @@ final class ArtifactDownload {
   private void discardCopy() {
     if (copy != null) {
       copy.puller.cancelRequests();
-      client.environment.scheduler().execute(copy.lane, copy.writer::discardFile, () -> {});
+      client.environment.scheduler().execute(copy.executor, copy.writer::discardFile, () -> {});
       copy = null;
     }
   }
@@ -254,7 +255,7 @@ final class ArtifactDownload {
   /** One attempt to write the file. */
   private final class Copy implements ChunkPuller.Handler {
     final int sizeBytes;
-    final Scheduler.Lane lane;
+    final Scheduler.Executor executor;
     final ArtifactFiles.Writer writer = client.files.createWriter(sha256);
     final ChunkPuller puller;
     final Set<String> sources = new LinkedHashSet<>();
@@ -264,7 +265,7 @@ final class ArtifactDownload {
 
     Copy(String source, int sizeBytes) {
       this.sizeBytes = sizeBytes;
-      lane = client.lanesBySize.apply(sizeBytes);
+      executor = client.lanesBySize.apply(sizeBytes);
       puller =
           new ChunkPuller(
               client.environment, client::getWindow, new FileBlocks(sizeBytes), this, source);
@@ -283,7 +284,7 @@ final class ArtifactDownload {
           .environment
           .scheduler()
           .execute(
-              lane,
+              executor,
               () -> writer.appendBytes(bytes),
               () -> {
                 onWritten.run();

@@ -100,7 +100,9 @@ public final class ArtifactFiles {
     return HexFormat.of().formatHex(digest.digest());
   }
 
-  /** Writes one JAR, which gets its name only once it is intact and durable. Use it on one lane. */
+  /**
+   * Writes one JAR, which gets its name only once it is intact and durable. Use it on one executor.
+   */
   public final class Writer {
     private final String sha256;
     private final String partialName;

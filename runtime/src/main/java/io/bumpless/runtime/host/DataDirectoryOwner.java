@@ -55,7 +55,7 @@ public final class DataDirectoryOwner {
     environment
         .scheduler()
         .execute(
-            Scheduler.Lane.CONTROL,
+            Scheduler.Executor.CONTROL,
             () -> environment.storage().delete(FILE_NAME),
             () -> {
               throw new IllegalStateException(

@@ -193,7 +193,7 @@ public final class RoleHost implements Executor, AutoCloseable {
   public void close() {
     try {
       threads.stopThreads(STOP_TIMEOUT);
-      roleLoop.stopLanes(STOP_TIMEOUT);
+      roleLoop.stopExecutors(STOP_TIMEOUT);
       if (environment.storage() instanceof FileStorage storage) {
         storage.close();
       }

@@ -30,7 +30,9 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs a role's messages, timers and completions on one event loop, in turns, beside its lanes. */
+/**
+ * Runs a role's messages, timers and completions on one event loop, in turns, beside its executors.
+ */
 final class RoleLoop implements Scheduler {
   private static final Logger LOGGER = LoggerFactory.getLogger(RoleLoop.class);
   private static final long SLOW_ACTION_NS = 2_000_000;
@@ -53,7 +55,7 @@ final class RoleLoop implements Scheduler {
 
   private final CycleLoop eventLoop;
   private final CompletableFuture<Void> termination;
-  private final Map<Lane, ExecutorService> lanes = new EnumMap<>(Lane.class);
+  private final Map<Executor, ExecutorService> executors = new EnumMap<>(Executor.class);
   private final Deque<PreemptibleThread> idleThreads = new ArrayDeque<>();
   private final Set<ExecutorService> preemptibleExecutors = ConcurrentHashMap.newKeySet();
   private final Runnable turnFinisher = this::finishTurn;
@@ -68,20 +70,20 @@ final class RoleLoop implements Scheduler {
   RoleLoop(CycleLoop eventLoop, CompletableFuture<Void> termination) {
     this.eventLoop = eventLoop;
     this.termination = termination;
-    for (Lane lane : Lane.values()) {
+    for (Executor executor : Executor.values()) {
       ThreadPriority priority =
-          switch (lane) {
+          switch (executor) {
             case LOG -> ThreadPriority.URGENT;
             case CONTROL -> ThreadPriority.MEDIUM;
             case RESTORE_READ, RESTORE_FILL -> ThreadPriority.MEDIUM;
             case COMPUTE, TRACE -> ThreadPriority.LOW;
             case BULK, DISK, OVERRUN -> ThreadPriority.LOWEST;
           };
-      String name = "lane-" + lane.name().toLowerCase(Locale.ROOT);
-      int threadCount = lane == Lane.OVERRUN ? OVERRUN_THREAD_COUNT : 1;
-      // The queue has no lock, which a preempted lane could hold while the event loop needs it.
-      lanes.put(
-          lane,
+      String name = "executor-" + executor.name().toLowerCase(Locale.ROOT);
+      int threadCount = executor == Executor.OVERRUN ? OVERRUN_THREAD_COUNT : 1;
+      // The queue has no lock, which a preempted executor could hold while the event loop needs it.
+      executors.put(
+          executor,
           new ThreadPoolExecutor(
               threadCount,
               threadCount,
@@ -129,8 +131,8 @@ final class RoleLoop implements Scheduler {
   }
 
   @Override
-  public <T> void submit(Lane lane, Callable<T> task, Consumer<T> onCompletion) {
-    requireNonNull(lanes.get(lane)).execute(() -> runTask(task, onCompletion));
+  public <T> void submit(Executor executor, Callable<T> task, Consumer<T> onCompletion) {
+    requireNonNull(executors.get(executor)).execute(() -> runTask(task, onCompletion));
   }
 
   @Override
@@ -159,13 +161,13 @@ final class RoleLoop implements Scheduler {
     }
   }
 
-  /** Waits for the running task of each lane. Call it after the event loop has stopped. */
-  void stopLanes(Duration timeout) throws InterruptedException {
+  /** Waits for the running task of each executor. Call it after the event loop has stopped. */
+  void stopExecutors(Duration timeout) throws InterruptedException {
     preemptibleExecutors.forEach(ExecutorService::shutdown);
-    lanes.values().forEach(ExecutorService::shutdown);
-    for (ExecutorService lane : lanes.values()) {
-      if (!lane.awaitTermination(timeout.toNanos(), TimeUnit.NANOSECONDS)) {
-        lane.shutdownNow();
+    executors.values().forEach(ExecutorService::shutdown);
+    for (ExecutorService executor : executors.values()) {
+      if (!executor.awaitTermination(timeout.toNanos(), TimeUnit.NANOSECONDS)) {
+        executor.shutdownNow();
       }
     }
   }

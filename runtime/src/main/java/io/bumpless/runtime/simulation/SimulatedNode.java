@@ -102,7 +102,7 @@ public final class SimulatedNode {
     this.clockOffsetUs = clockOffsetUs;
   }
 
-  /** Sets the longest duration of a task on a lane; the default is 1 ms. */
+  /** Sets the longest duration of a task on an executor; the default is 1 ms. */
   public void setMaxTaskNs(long maxTaskNs) {
     this.maxTaskNs = maxTaskNs;
   }

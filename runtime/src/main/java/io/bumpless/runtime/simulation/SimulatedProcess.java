@@ -19,14 +19,14 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** One run of a role, from a start to a crash: its event loop, lanes, clocks and transport. */
+/** One run of a role, from a start to a crash: its event loop, executors, clocks and transport. */
 final class SimulatedProcess implements Scheduler, Clock, Transport {
 
   private final Simulation simulation;
   private final SimulatedNode node;
   private final SplittableRandom random;
   private final long monotonicOriginNs;
-  private final long[] laneIdleNs = new long[Lane.values().length];
+  private final long[] laneIdleNs = new long[Executor.values().length];
   private final Deque<Runnable> suspendedActions = new ArrayDeque<>();
   private final Deque<Action> blockedActions = new ArrayDeque<>();
   private final List<Runnable> unflushedSends = new ArrayList<>();
@@ -97,11 +97,11 @@ final class SimulatedProcess implements Scheduler, Clock, Transport {
   }
 
   @Override
-  public <T> void submit(Lane lane, Callable<T> task, Consumer<T> onCompletion) {
+  public <T> void submit(Executor executor, Callable<T> task, Consumer<T> onCompletion) {
     long halfNs = 1 + random.nextLong(node.getMaxTaskNs()) / 2;
     long effectDelayNs =
-        Math.max(laneIdleNs[lane.ordinal()] - simulation.getNowNs(), getBusyNs()) + halfNs;
-    laneIdleNs[lane.ordinal()] = simulation.getNowNs() + effectDelayNs + halfNs;
+        Math.max(laneIdleNs[executor.ordinal()] - simulation.getNowNs(), getBusyNs()) + halfNs;
+    laneIdleNs[executor.ordinal()] = simulation.getNowNs() + effectDelayNs + halfNs;
     // The effect and the completion are separate events, so that a crash can fall between them.
     List<T> result = new ArrayList<>(1);
     simulation.schedule(effectDelayNs, () -> runTask(() -> result.add(task.call())));

@@ -100,7 +100,7 @@ public final class AssignmentStore<A, T> {
     environment
         .scheduler()
         .submit(
-            Scheduler.Lane.CONTROL,
+            Scheduler.Executor.CONTROL,
             () -> {
               applyEdits(updates);
               A assignment = assembler.buildAssignment();
@@ -121,7 +121,9 @@ public final class AssignmentStore<A, T> {
       environment
           .scheduler()
           .execute(
-              Scheduler.Lane.CONTROL, () -> files.replaceBase(assembler.getEntries()), () -> {});
+              Scheduler.Executor.CONTROL,
+              () -> files.replaceBase(assembler.getEntries()),
+              () -> {});
     }
   }
 

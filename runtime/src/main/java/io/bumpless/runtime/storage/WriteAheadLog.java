@@ -51,7 +51,7 @@ public final class WriteAheadLog {
   private boolean isNextSegmentReady;
   private boolean isSyncing;
 
-  /** The segment being written. Confined to the log lane. */
+  /** The segment being written. Confined to the log executor. */
   private @Nullable StorageFile file;
 
   public WriteAheadLog(Environment environment, String name, int formatVersion, int segmentBytes) {
@@ -146,7 +146,7 @@ public final class WriteAheadLog {
     buffer = spareBuffer.clear();
     spareBuffer = write.frames();
     scheduler.execute(
-        Scheduler.Lane.LOG,
+        Scheduler.Executor.LOG,
         () -> writeAndSync(write),
         () -> {
           isSyncing = false;
@@ -160,7 +160,7 @@ public final class WriteAheadLog {
     runWhenDurable(
         () ->
             scheduler.submit(
-                Scheduler.Lane.CONTROL,
+                Scheduler.Executor.CONTROL,
                 () -> {
                   List<T> entries = new ArrayList<>(positions.length);
                   for (long position : positions) {
@@ -181,7 +181,8 @@ public final class WriteAheadLog {
         () -> {
           while (firstSegment < LogSegments.toSegment(position)) {
             int obsolete = firstSegment++;
-            scheduler.execute(Scheduler.Lane.CONTROL, () -> {}, () -> onReleased.accept(obsolete));
+            scheduler.execute(
+                Scheduler.Executor.CONTROL, () -> {}, () -> onReleased.accept(obsolete));
           }
         });
   }
@@ -196,7 +197,7 @@ public final class WriteAheadLog {
 
   /**
    * Passes the entries of a segment, which may be renamed, to {@code reader} with their offsets.
-   * {@code firstOffset} is 0 or that of an entry. Call it on a lane.
+   * {@code firstOffset} is 0 or that of an entry. Call it on an executor.
    */
   public void scanFile(String name, int firstOffset, int endOffset, ObjIntConsumer<Entry> reader)
       throws IOException {
@@ -204,7 +205,9 @@ public final class WriteAheadLog {
         name, 0, firstOffset, endOffset, (entry, position) -> reader.accept(entry, (int) position));
   }
 
-  /** Writes and syncs a file for {@link #scanFile}, and returns its size. Call it on a lane. */
+  /**
+   * Writes and syncs a file for {@link #scanFile}, and returns its size. Call it on an executor.
+   */
   public long writeFile(String name, List<byte[]> entries) throws IOException {
     return segments.writeFile(name, entries);
   }
@@ -222,7 +225,7 @@ public final class WriteAheadLog {
       isNextSegmentRequested = true;
       int nextSegment = segment + 1;
       scheduler.execute(
-          Scheduler.Lane.DISK,
+          Scheduler.Executor.DISK,
           () -> segments.create(nextSegment, segmentBytes),
           () -> isNextSegmentReady = true);
     } else if (endOffset >= segmentBytes - segmentBytes / 16 && isNextSegmentReady) {

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Summarizes and stores a node's events, and answers the leader. The event loop only hands ranges
- * of the ring buffer to {@link Scheduler.Lane#TRACE}, which reads them in place.
+ * of the ring buffer to {@link Scheduler.Executor#TRACE}, which reads them in place.
  */
 final class TraceService {
   private static final long DRAIN_INTERVAL_NS = 1_000_000_000;
@@ -40,7 +40,7 @@ final class TraceService {
   private final Clock clock;
   private final @Nullable TraceArchive archive;
 
-  /** Only the lane uses these two. */
+  /** Only the executor uses these two. */
   private final TraceSummarizer summarizer;
 
   private final TraceBlockBuilder builder = new TraceBlockBuilder();
@@ -92,7 +92,7 @@ final class TraceService {
     drainedNs = nowNs;
     environment
         .scheduler()
-        .submit(Scheduler.Lane.TRACE, () -> drainRange(range, period), this::addSummary);
+        .submit(Scheduler.Executor.TRACE, () -> drainRange(range, period), this::addSummary);
   }
 
   private TraceSummary drainRange(Range range, TraceFile.Period period) {
@@ -139,7 +139,7 @@ final class TraceService {
     environment
         .scheduler()
         .submit(
-            Scheduler.Lane.TRACE,
+            Scheduler.Executor.TRACE,
             () -> selectEvents(query, isArchived ? archive : null, range),
             block -> {
               pendingQueryCount--;

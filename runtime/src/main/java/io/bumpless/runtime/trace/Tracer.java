@@ -119,8 +119,8 @@ public final class Tracer {
   }
 
   /**
-   * Passes the published events in [{@code fromIndex}, {@code toIndex}) to {@code visitor}. A lane
-   * may call it.
+   * Passes the published events in [{@code fromIndex}, {@code toIndex}) to {@code visitor}. An
+   * executor may call it.
    *
    * @return false if the event loop has overwritten some of them, which makes all invalid
    */

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bumpless.protocol.Message;
 import io.bumpless.runtime.Role;
-import io.bumpless.runtime.Scheduler.Lane;
+import io.bumpless.runtime.Scheduler.Executor;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -47,7 +47,7 @@ class DetachableTaskTest {
   void stopThreads() throws InterruptedException {
     eventLoop.shutdownGracefully(0, 5, TimeUnit.SECONDS).sync();
     isReleased = true;
-    loop.stopLanes(Duration.ofSeconds(5));
+    loop.stopExecutors(Duration.ofSeconds(5));
   }
 
   @Test
@@ -106,11 +106,11 @@ class DetachableTaskTest {
   }
 
   @Test
-  void overrunLaneRunsTasksConcurrently() throws InterruptedException {
+  void overrunExecutorRunsTasksConcurrently() throws InterruptedException {
     CyclicBarrier barrier = new CyclicBarrier(2);
     for (int index = 0; index < 2; index++) {
       loop.enqueueAction(
-          () -> loop.submit(Lane.OVERRUN, barrier::await, _ -> recordEvent("completed")));
+          () -> loop.submit(Executor.OVERRUN, barrier::await, _ -> recordEvent("completed")));
     }
 
     assertThat(events.take()).isEqualTo("completed");

@@ -196,7 +196,7 @@ class RoleHostTest {
   }
 
   @Test
-  void stopsWithCauseOfFailedLaneTask() throws Exception {
+  void stopsWithCauseOfFailedExecutorTask() throws Exception {
     RoleHost host = startNode("worker").host;
     Scheduler.Task task =
         () -> {
@@ -204,7 +204,7 @@ class RoleHostTest {
         };
 
     host.execute(
-        () -> host.getEnvironment().scheduler().execute(Scheduler.Lane.DISK, task, () -> {}));
+        () -> host.getEnvironment().scheduler().execute(Scheduler.Executor.DISK, task, () -> {}));
 
     assertThatThrownBy(() -> host.getTermination().get()).hasRootCauseMessage("disk full");
   }

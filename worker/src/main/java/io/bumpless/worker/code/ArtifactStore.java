@@ -36,7 +36,9 @@ public final class ArtifactStore {
             files,
             managers,
             sizeBytes ->
-                sizeBytes > MAX_URGENT_BYTES ? Scheduler.Lane.DISK : Scheduler.Lane.CONTROL);
+                sizeBytes > MAX_URGENT_BYTES
+                    ? Scheduler.Executor.DISK
+                    : Scheduler.Executor.CONTROL);
   }
 
   public void start() throws IOException {
@@ -47,7 +49,7 @@ public final class ArtifactStore {
     client.handleReply(manager, reply);
   }
 
-  /** Deletes every JAR whose hash is not in {@code sha256s}. Runs on the control lane. */
+  /** Deletes every JAR whose hash is not in {@code sha256s}. Runs on the control executor. */
   public void retain(Set<String> sha256s) throws IOException {
     for (String sha256 : files.listSha256s()) {
       if (!sha256s.contains(sha256) && !openSha256s.contains(sha256)) {
@@ -62,8 +64,8 @@ public final class ArtifactStore {
   }
 
   /**
-   * Runs {@code reader} on the compute lane, and passes its outcome, or why the JAR is unavailable,
-   * to {@code onRead}. Only one call per JAR may be pending.
+   * Runs {@code reader} on the compute executor, and passes its outcome, or why the JAR is
+   * unavailable, to {@code onRead}. Only one call per JAR may be pending.
    */
   <T> void readJar(
       String sha256, Function<ArtifactContent, T> reader, Consumer<Outcome<T>> onRead) {
@@ -84,7 +86,7 @@ public final class ArtifactStore {
       int fetchCount,
       Consumer<Outcome<T>> onRead) {
     scheduler.submit(
-        Scheduler.Lane.COMPUTE,
+        Scheduler.Executor.COMPUTE,
         () -> files.readVerified(sha256, jar -> Outcome.capture(() -> reader.apply(jar))),
         outcome -> {
           if (outcome.isPresent()) {

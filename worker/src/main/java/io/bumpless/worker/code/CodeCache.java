@@ -34,7 +34,7 @@ public final class CodeCache {
   private final Map<String, List<Consumer<Outcome<ComponentCode>>>> waitersBySha256 =
       new HashMap<>();
 
-  /** Each runs on the compute lane, and returns its completion. */
+  /** Each runs on the compute executor, and returns its completion. */
   private final Queue<Supplier<Runnable>> queuedCalls = new ArrayDeque<>();
 
   private boolean isBatchRunning;
@@ -44,7 +44,9 @@ public final class CodeCache {
     this.artifacts = artifacts;
   }
 
-  /** Runs {@code task} on the compute lane as soon as the code of {@code definition} is loaded. */
+  /**
+   * Runs {@code task} on the compute executor as soon as the code of {@code definition} is loaded.
+   */
   public <T> void submit(
       ComponentDefinition definition,
       Function<ComponentCode, T> task,
@@ -120,7 +122,7 @@ public final class CodeCache {
             .limit(Math.min(MAX_BATCH_SIZE, queuedCalls.size()))
             .toList();
     scheduler.submit(
-        Scheduler.Lane.COMPUTE,
+        Scheduler.Executor.COMPUTE,
         () -> calls.stream().map(Supplier::get).toList(),
         completions -> {
           isBatchRunning = false;

@@ -226,7 +226,7 @@ public final class Fragment extends Job {
     }
     if (isClosed
         || nextTick >= endTick
-        || !host.mayStartTick(this, isLive() && !isOnProbation() && !rate.hasLongPeriod())
+        || !host.mayStartTick(this, isLive() && !hasDetachedTicks() && !rate.hasLongPeriod())
         || host.isRetryDeferred(this)
         || (host.isTemporary() && outputs != null && outputs.isFull())) {
       return false;
@@ -321,7 +321,7 @@ public final class Fragment extends Job {
   private void writeDueSnapshots(long tick) {
     WorkerAssignment.CheckpointSchedule schedule = host.getPlan().checkpoints();
     if (tick == replicas[0].getPlan().getHaltTick()) {
-      getReplicas().forEach(replica -> replica.getHaltEvidence().writeSnapshot());
+      getReplicas().forEach(replica -> replica.getHaltReporter().writeSnapshot());
     } else if (tick == schedule.getLastTick(tick)) {
       checkpointTask = new CheckpointTask(services, replicas, tick, schedule);
       services.jobs().scheduleBookkeeping(checkpointTask);
@@ -381,7 +381,7 @@ public final class Fragment extends Job {
     }
     long checkpointTick = host.getPlan().checkpoints().getLastTick(lastTick);
     lastTick = checkpointTick >= nextTick ? checkpointTick : lastTick;
-    return Math.min(lastTick, requireNonNull(cursor).findFirstImageTick()) + 1;
+    return Math.min(lastTick, requireNonNull(cursor).findFirstSnapshotTick()) + 1;
   }
 
   private boolean compileProgram() {

@@ -50,7 +50,7 @@ public final class DataUpgrade {
         }
       }
     }
-    environment.scheduler().execute(Scheduler.Lane.DISK, this::deleteObsoleteFiles, () -> {});
+    environment.scheduler().execute(Scheduler.Executor.DISK, this::deleteObsoleteFiles, () -> {});
   }
 
   private void deleteObsoleteFiles() throws IOException {

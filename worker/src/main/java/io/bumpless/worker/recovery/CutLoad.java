@@ -29,25 +29,25 @@ final class CutLoad extends StateLoad {
 
   private static final long SLICE_BYTES = 2 << 20;
 
-  /** A plan may name a newer image by the end of the load. */
-  private final Map<Replica, TransferMessage.Selector> imagesByReplica = new LinkedHashMap<>();
+  /** A plan may name a newer snapshot by the end of the load. */
+  private final Map<Replica, TransferMessage.Selector> snapshotsByReplica = new LinkedHashMap<>();
 
   /** Each replica must be {@link #isLoadable}. */
   CutLoad(ReplicaServices services, List<Replica> replicas, Consumer<Boolean> onEnd) {
-    super(services, replicas, Scheduler.Lane.RESTORE_FILL, onEnd);
+    super(services, replicas, Scheduler.Executor.RESTORE_FILL, onEnd);
     for (Replica replica : replicas) {
       replica.startLoading(replica.getReplayTick());
-      TransferMessage.Selector image = replica.getPlan().baseImage();
-      if (image == null) {
+      TransferMessage.Selector snapshot = replica.getPlan().baseSnapshot();
+      if (snapshot == null) {
         createInitialState(replica);
 
       } else {
-        imagesByReplica.put(replica, image);
+        snapshotsByReplica.put(replica, snapshot);
       }
     }
-    if (!imagesByReplica.isEmpty()) {
+    if (!snapshotsByReplica.isEmpty()) {
       services.countPath(RecoveryPath.LOADED_FROM_CUT);
-      readImages();
+      readSnapshots();
     }
   }
 
@@ -56,45 +56,45 @@ final class CutLoad extends StateLoad {
    * meanwhile.
    */
   static boolean isLoadable(ReplicaServices services, Replica replica) {
-    TransferMessage.Selector image = replica.getPlan().baseImage();
+    TransferMessage.Selector snapshot = replica.getPlan().baseSnapshot();
     ReplicaRevision first = replica.getRevisions().getByEpoch(0);
-    if (image == null) {
+    if (snapshot == null) {
       return first.getFailure() == null || first.getPlaceholder() != null;
     }
-    // An image needs no code, and the version that replaces unloadable code needs the state.
+    // A snapshot needs no code, and the version that replaces unloadable code needs the state.
     return Objects.equals(first.getFailure(), first.getLoadFailure())
-        && services.store().findImage(image) != null;
+        && services.store().findSnapshot(snapshot) != null;
   }
 
   /** An operator chose a saved state, so an invalid one fails the change. */
   @Override
-  void handleInvalidImage(Replica target, String reason) {
+  void handleInvalidSnapshot(Replica target, String reason) {
     if (target.getPlan().startsFromSavedState()) {
       target
           .getRevisions()
           .getByEpoch(0)
           .setFailure("cannot start from the saved state: " + reason);
     } else {
-      super.handleInvalidImage(target, reason);
+      super.handleInvalidSnapshot(target, reason);
     }
   }
 
   @Override
   void continueSnapshots(Replica replica, State state) {
-    TransferMessage.Selector image = imagesByReplica.get(replica);
+    TransferMessage.Selector snapshot = snapshotsByReplica.get(replica);
     boolean isTemporary = replica.getStatistics() == null;
-    if (image != null && !isTemporary) {
-      services.writer().continueFromStored(replica.getPlan(), image, state);
+    if (snapshot != null && !isTemporary) {
+      services.writer().continueFromStored(replica.getPlan(), snapshot, state);
     }
   }
 
-  private void readImages() {
-    List<TransferMessage.Selector> selectors = List.copyOf(imagesByReplica.values());
+  private void readSnapshots() {
+    List<TransferMessage.Selector> selectors = List.copyOf(snapshotsByReplica.values());
     startDownload(
-        List.copyOf(imagesByReplica.keySet()),
+        List.copyOf(snapshotsByReplica.keySet()),
         sink ->
             services
-                .imageClient()
+                .snapshotClient()
                 .downloadStored(services.environment().nodeName(), selectors, sink));
   }
 
@@ -105,7 +105,7 @@ final class CutLoad extends StateLoad {
           .environment()
           .scheduler()
           .submit(
-              Scheduler.Lane.COMPUTE,
+              Scheduler.Executor.COMPUTE,
               () -> Outcome.capture(placeholder::createState),
               outcome -> continueInitialization(replica, outcome));
       return;
@@ -131,8 +131,8 @@ final class CutLoad extends StateLoad {
               .pacer()
               .submit(
                   replica.getNextTick() == Replica.UNKNOWN_TICK
-                      ? Scheduler.Lane.BULK
-                      : Scheduler.Lane.RESTORE_FILL,
+                      ? Scheduler.Executor.BULK
+                      : Scheduler.Executor.RESTORE_FILL,
                   () -> advanceBuilder(builder),
                   next -> continueInitialization(replica, next));
       case Outcome.Failure<StateBuilder>(String reason) -> {

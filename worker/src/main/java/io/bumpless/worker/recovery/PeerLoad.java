@@ -27,12 +27,12 @@ final class PeerLoad extends StateLoad {
       long tick,
       Consumer<Runnable> betweenTicks,
       Consumer<Boolean> onEnd) {
-    super(services, replicas, Scheduler.Lane.BULK, onEnd);
+    super(services, replicas, Scheduler.Executor.BULK, onEnd);
     this.tick = tick;
     this.betweenTicks = betweenTicks;
     List<Integer> streamIds = replicas.stream().map(Replica::getStreamId).toList();
     startDownload(
-        replicas, sink -> services.imageClient().downloadLive(route, streamIds, tick, sink));
+        replicas, sink -> services.snapshotClient().downloadLive(route, streamIds, tick, sink));
   }
 
   /** A lagging replica gives up its own state only now, when a quorum has a newer one. */

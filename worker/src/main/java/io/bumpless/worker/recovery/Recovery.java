@@ -71,7 +71,7 @@ final class Recovery {
     load = null;
     query =
         services
-            .imageClient()
+            .snapshotClient()
             .queryPositions(
                 getRoute(),
                 replicas.stream().map(Replica::getStreamId).toList(),

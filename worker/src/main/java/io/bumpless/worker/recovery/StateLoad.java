@@ -8,7 +8,7 @@ import io.bumpless.worker.replica.Replica;
 import io.bumpless.worker.replica.ReplicaServices;
 import io.bumpless.worker.replica.ReplicaState;
 import io.bumpless.worker.transfer.Download;
-import io.bumpless.worker.transfer.ImageSink;
+import io.bumpless.worker.transfer.SnapshotSink;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,7 +29,7 @@ abstract class StateLoad {
   final ReplicaServices services;
   final List<Replica> replicas;
 
-  private final Scheduler.Lane lane;
+  private final Scheduler.Executor executor;
   private final Consumer<Boolean> onEnd;
   private final Map<Replica, State> states = new LinkedHashMap<>();
   private final List<Sink> sinks = new ArrayList<>();
@@ -37,17 +37,17 @@ abstract class StateLoad {
   private boolean isEnded;
 
   /**
-   * Downloads fill the states on {@code lane}. {@code onEnd} learns whether the states were
+   * Downloads fill the states on {@code executor}. {@code onEnd} learns whether the states were
    * installed.
    */
   StateLoad(
       ReplicaServices services,
       List<Replica> replicas,
-      Scheduler.Lane lane,
+      Scheduler.Executor executor,
       Consumer<Boolean> onEnd) {
     this.services = services;
     this.replicas = replicas;
-    this.lane = lane;
+    this.executor = executor;
     this.onEnd = onEnd;
     startNs = services.environment().clock().getMonotonicNs();
   }
@@ -87,21 +87,21 @@ abstract class StateLoad {
     return isEnded;
   }
 
-  /** Downloads one image for each of {@code targets}. */
-  final void startDownload(List<Replica> targets, Function<ImageSink, Download> opener) {
+  /** Downloads one snapshot for each of {@code targets}. */
+  final void startDownload(List<Replica> targets, Function<SnapshotSink, Download> opener) {
     Sink sink = new Sink(targets);
     sinks.add(sink);
     sink.startDownload(opener);
   }
 
-  /** Runs when the sources of a download have opened its images. */
+  /** Runs when the sources of a download have opened its snapshots. */
   void handleOpened() {}
 
   /** Lets the snapshots of {@code state}, which is about to be installed, be incremental. */
   abstract void continueSnapshots(Replica replica, State state);
 
-  /** Runs when the image of {@code target} has the right digest, but cannot become a state. */
-  void handleInvalidImage(Replica target, String reason) {
+  /** Runs when the snapshot of {@code target} has the right digest, but cannot become a state. */
+  void handleInvalidSnapshot(Replica target, String reason) {
     LOGGER.error("Cannot restore the state of streamId={}: {}", target.getStreamId(), reason);
   }
 
@@ -141,8 +141,8 @@ abstract class StateLoad {
     }
 
     @Override
-    public Scheduler.Lane getLane() {
-      return lane;
+    public Scheduler.Executor getExecutor() {
+      return executor;
     }
 
     @Override
@@ -153,10 +153,10 @@ abstract class StateLoad {
     @Override
     public void handleCompletion() {
       String error = findError();
-      if (getImageCount() != targets.size()) {
+      if (getSnapshotCount() != targets.size()) {
         cancel();
       } else if (error != null) {
-        handleInvalidImage(targets.get(getInvalidImageIndex()), error);
+        handleInvalidSnapshot(targets.get(getInvalidSnapshotIndex()), error);
         cancel();
       } else {
         List<State> finished = finishStates();

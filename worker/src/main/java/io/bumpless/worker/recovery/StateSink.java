@@ -8,7 +8,7 @@ import io.bumpless.engine.StateBuilder;
 import io.bumpless.protocol.TransferMessage;
 import io.bumpless.runtime.Scheduler;
 import io.bumpless.worker.transfer.Download;
-import io.bumpless.worker.transfer.ImageSink;
+import io.bumpless.worker.transfer.SnapshotSink;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Queue;
@@ -16,8 +16,8 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Builds a state from each image of one download. */
-public abstract class StateSink implements ImageSink {
+/** Builds a state from each snapshot of one download. */
+public abstract class StateSink implements SnapshotSink {
   private final Scheduler scheduler;
   private final Queue<StateBuilder> builders = new ConcurrentLinkedQueue<>();
   private volatile @Nullable StateBuilder current;
@@ -30,13 +30,13 @@ public abstract class StateSink implements ImageSink {
   }
 
   @Override
-  public Scheduler.Lane getLane() {
-    return Scheduler.Lane.BULK;
+  public Scheduler.Executor getExecutor() {
+    return Scheduler.Executor.BULK;
   }
 
   @Override
-  public void startImage(TransferMessage.Image image) {
-    StateBuilder builder = State.restore(image.sizeBytes());
+  public void startSnapshot(TransferMessage.Snapshot snapshot) {
+    StateBuilder builder = State.restore(snapshot.sizeBytes());
     builders.add(builder);
     current = builder;
   }
@@ -53,34 +53,34 @@ public abstract class StateSink implements ImageSink {
     }
   }
 
-  public final void startDownload(Function<ImageSink, Download> opener) {
+  public final void startDownload(Function<SnapshotSink, Download> opener) {
     download = opener.apply(this);
   }
 
-  /** Returns the builders of the images so far, in their order. */
+  /** Returns the builders of the snapshots so far, in their order. */
   List<StateBuilder> getBuilders() {
     return List.copyOf(builders);
   }
 
-  public int getImageCount() {
+  public int getSnapshotCount() {
     return builders.size();
   }
 
-  /** Returns why an image of the complete download cannot become a state, or null. */
+  /** Returns why a snapshot of the complete download cannot become a state, or null. */
   public @Nullable String findError() {
     return error == null && !builders.stream().allMatch(StateBuilder::isComplete)
         ? "the state is incomplete"
         : error;
   }
 
-  /** Returns the index of the image that {@link #findError} describes. */
-  int getInvalidImageIndex() {
+  /** Returns the index of the snapshot that {@link #findError} describes. */
+  int getInvalidSnapshotIndex() {
     return error != null
         ? errorIndex
         : (int) builders.stream().takeWhile(StateBuilder::isComplete).count();
   }
 
-  /** Returns the state of each image. The caller then owns them. */
+  /** Returns the state of each snapshot. The caller then owns them. */
   public List<State> finishStates() {
     return builders.stream().map(StateBuilder::finish).toList();
   }
@@ -88,6 +88,6 @@ public abstract class StateSink implements ImageSink {
   /** Ends the download, and frees the unfinished states after the writes that are still queued. */
   public void close() {
     requireNonNull(download).close();
-    scheduler.execute(getLane(), () -> builders.forEach(StateBuilder::close), () -> {});
+    scheduler.execute(getExecutor(), () -> builders.forEach(StateBuilder::close), () -> {});
   }
 }

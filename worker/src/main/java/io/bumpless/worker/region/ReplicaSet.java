@@ -16,7 +16,7 @@ import io.bumpless.worker.replica.RecoveryPath;
 import io.bumpless.worker.replica.Replica;
 import io.bumpless.worker.replica.ReplicaServices;
 import io.bumpless.worker.snapshot.IncrementalPolicy;
-import io.bumpless.worker.snapshot.SnapshotImage;
+import io.bumpless.worker.snapshot.ReadableSnapshot;
 import io.bumpless.worker.transfer.LiveStates;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -51,9 +51,9 @@ public final class ReplicaSet implements StreamListener, LiveStates, ReplicaDire
     long restartGeneration;
 
     /** The last worker whose vote went against it, and the tick. */
-    String accuser = "";
+    String lastReporter = "";
 
-    long accusedTick;
+    long lastReportedTick;
 
     Member(Replica replica, RegionRunner region, long restartGeneration) {
       this.replica = replica;
@@ -195,13 +195,13 @@ public final class ReplicaSet implements StreamListener, LiveStates, ReplicaDire
       return;
     }
     if (verdict.isConclusive()
-        || (!member.accuser.isEmpty()
-            && !member.accuser.equals(subscriber)
-            && member.accusedTick == verdict.tick())) {
+        || (!member.lastReporter.isEmpty()
+            && !member.lastReporter.equals(subscriber)
+            && member.lastReportedTick == verdict.tick())) {
       markDiverged(verdict.streamId(), verdict.tick());
     }
-    member.accuser = subscriber;
-    member.accusedTick = verdict.tick();
+    member.lastReporter = subscriber;
+    member.lastReportedTick = verdict.tick();
   }
 
   @Override
@@ -239,8 +239,12 @@ public final class ReplicaSet implements StreamListener, LiveStates, ReplicaDire
   }
 
   @Override
-  public void requestImage(int streamId, long tick, Consumer<@Nullable SnapshotImage> onImage) {
-    requireNonNull(members.get(streamId)).replica.getImageRequests().addRequest(tick, onImage);
+  public void requestSnapshot(
+      int streamId, long tick, Consumer<@Nullable ReadableSnapshot> onSnapshot) {
+    requireNonNull(members.get(streamId))
+        .replica
+        .getSnapshotRequests()
+        .addRequest(tick, onSnapshot);
   }
 
   /** Returns null unless this worker has a replica of {@code streamId}. */

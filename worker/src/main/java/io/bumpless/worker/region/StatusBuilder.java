@@ -196,7 +196,7 @@ public final class StatusBuilder {
     } else if (region.isPlanApplied()
         && region.isPlanApplied(replica.getStreamId())
         && replica.getPlan().halt() != null) {
-      Optional.ofNullable(replica.getHaltEvidence().createReport()).ifPresent(histories::add);
+      Optional.ofNullable(replica.getHaltReporter().createReport()).ifPresent(histories::add);
     }
   }
 

@@ -51,7 +51,8 @@ final class RecentInputs {
   }
 
   /**
-   * Returns the present payloads of a stream, oldest first. Once complete, only one lane calls it.
+   * Returns the present payloads of a stream, oldest first. Once complete, only one executor calls
+   * it.
    */
   List<byte[]> getPayloads(int streamId) {
     SubscriptionSet.Location location = subscriptions.locateStream(streamId);

@@ -12,7 +12,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rehearsals that run as one task of the compute lane, each after its producers. So a chain of
+ * Rehearsals that run as one task of the compute executor, each after its producers. So a chain of
  * components needs no turn of the event loop between its members.
  */
 final class RehearsalBatch {
@@ -46,7 +46,7 @@ final class RehearsalBatch {
   }
 
   /**
-   * Runs on the compute lane. A failure sets {@code isAborted}, after which no rehearsal of the
+   * Runs on the compute executor. A failure sets {@code isAborted}, after which no rehearsal of the
    * epoch runs, because its inputs may be missing.
    */
   void run(AtomicBoolean isAborted, LongSupplier threadCpuNs) {

@@ -20,11 +20,13 @@ import org.jspecify.annotations.Nullable;
  * what its new producers compute, because their payloads may differ from the running versions'.
  */
 final class RehearsalExchange {
-  /** The outputs of one component. The compute lane reads them, and writes those it computes. */
+  /**
+   * The outputs of one component. The compute executor reads them, and writes those it computes.
+   */
   static final class Slot {
     volatile WorkerPeerMessage.@Nullable RehearsedOutputs outputs;
 
-    /** True once a task that is submitted to the lane from now on will find the outputs. */
+    /** True once a task that is submitted to the executor from now on will find the outputs. */
     private boolean isAvailable;
 
     private boolean isPublished;

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The verdicts of one epoch's rehearsals on this worker. They outlast a change of its plan. */
 final class RehearsalResults {
-  /** Set by a failed rehearsal on the compute lane, or when the epoch is no longer prepared. */
+  /** Set by a failed rehearsal on the compute executor, or when the epoch is no longer prepared. */
   final AtomicBoolean isAborted = new AtomicBoolean();
 
   private final IntHashSet rehearsedIds = new IntHashSet();

@@ -25,7 +25,7 @@ import org.agrona.collections.IntArrayList;
  * event visits only the tasks that waited for it.
  */
 final class RehearsalRound {
-  /** The second batch keeps the lane busy while the event loop runs a tick. */
+  /** The second batch keeps the executor busy while the event loop runs a tick. */
   private static final int MAX_RUNNING_BATCH_COUNT = 2;
 
   /** Bounds a slice in which few tasks can start. */
@@ -196,7 +196,7 @@ final class RehearsalRound {
     Map<Integer, RehearsalExchange.Slot> slotsByInput = new HashMap<>();
     task.producerIdsByInput()
         .forEach((inputId, producerId) -> slotsByInput.put(inputId, exchange.getSlot(producerId)));
-    // The lane runs its tasks in order, so the consumers can follow at once.
+    // The executor runs its tasks in order, so the consumers can follow at once.
     boolean fillsSlot = task.sharesOutputs() && exchange.markAvailable(task.streamId());
     batch.addRehearsal(
         new ReplicaRehearsal(
@@ -207,10 +207,10 @@ final class RehearsalRound {
                 slotsByInput,
                 live,
                 exchange.isScreening()
-                    ? ReplicaRehearsal.Evidence.CHANGED
+                    ? ReplicaRehearsal.InputLevel.CHANGED
                     : running == null
-                        ? ReplicaRehearsal.Evidence.CONTROL
-                        : ReplicaRehearsal.Evidence.RUNNING)),
+                        ? ReplicaRehearsal.InputLevel.CONTROL
+                        : ReplicaRehearsal.InputLevel.RUNNING)),
         fillsSlot ? exchange.getSlot(task.streamId()) : null);
     if (fillsSlot) {
       releaseConsumers(task.streamId());
@@ -233,7 +233,7 @@ final class RehearsalRound {
       environment
           .scheduler()
           .execute(
-              Scheduler.Lane.COMPUTE,
+              Scheduler.Executor.COMPUTE,
               () -> batch.run(results.isAborted, environment.clock()::getThreadCpuNs),
               () -> finishBatch(batch));
     }

@@ -23,7 +23,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One run of a {@link RehearsalTask}. The event loop only captures the state; the compute lane
+ * One run of a {@link RehearsalTask}. The event loop only captures the state; the compute executor
  * gathers the inputs, and steps forks of that state.
  */
 final class ReplicaRehearsal {
@@ -35,13 +35,13 @@ final class ReplicaRehearsal {
   record Sources(
       Map<Integer, RehearsalExchange.Slot> slotsByInput,
       @Nullable RecentInputs live,
-      Evidence evidence) {}
+      InputLevel inputLevel) {}
 
   /**
    * What an unchanged component is stepped on. Each level is needed only if it rejects an input at
    * the previous one.
    */
-  enum Evidence {
+  enum InputLevel {
     /** The rehearsed inputs. */
     CHANGED,
     /** Also what the producers compute without the change. */
@@ -125,7 +125,7 @@ final class ReplicaRehearsal {
   }
 
   boolean hasControl() {
-    return sources.evidence() != Evidence.CHANGED;
+    return sources.inputLevel() != InputLevel.CHANGED;
   }
 
   RehearsalTask getTask() {
@@ -151,7 +151,7 @@ final class ReplicaRehearsal {
         .orElse(null);
   }
 
-  /** Runs on the compute lane, after the rehearsals of the producers. */
+  /** Runs on the compute executor, after the rehearsals of the producers. */
   Rehearsal.Result run(LongSupplier threadCpuNs) {
     Rehearsal opened = rehearsal;
     if (opened == null) {
@@ -163,7 +163,7 @@ final class ReplicaRehearsal {
       return HeapGuard.callGuarded(() -> opened.run(ticks, threadCpuNs));
     }
     boolean isDownstream = task.isConsumerCheck();
-    if (sources.evidence() == Evidence.CHANGED) {
+    if (sources.inputLevel() == InputLevel.CHANGED) {
       if (isDownstream && lacksRehearsedInput()) {
         opened.close();
         return Rehearsal.Result.INCONCLUSIVE;
@@ -174,7 +174,7 @@ final class ReplicaRehearsal {
         () ->
             opened.runConsumer(
                 ticks,
-                sources.evidence() == Evidence.RUNNING
+                sources.inputLevel() == InputLevel.RUNNING
                     ? createTicks(task.runningInputIds(), null)
                     : null,
                 createTicks(task.inputIds(), WorkerPeerMessage.RehearsedOutputs::controlPayloads),

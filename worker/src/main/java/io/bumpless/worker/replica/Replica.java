@@ -7,8 +7,8 @@ import io.bumpless.model.ComponentDefinition;
 import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.SavedStateId;
 import io.bumpless.protocol.WorkerAssignment;
-import io.bumpless.worker.snapshot.LiveImage;
-import io.bumpless.worker.snapshot.SnapshotImage;
+import io.bumpless.worker.snapshot.LiveSnapshot;
+import io.bumpless.worker.snapshot.ReadableSnapshot;
 import io.bumpless.worker.statistics.ReplicaStatistics;
 import org.jspecify.annotations.Nullable;
 
@@ -29,8 +29,8 @@ public final class Replica {
   private final @Nullable ReplicaStatistics statistics;
   private final RevisionChain revisions;
   private final ReplicaOutputs outputs;
-  private final HaltEvidence haltEvidence;
-  private final ImageRequests imageRequests = new ImageRequests(this);
+  private final HaltReporter haltReporter;
+  private final SnapshotRequests snapshotRequests = new SnapshotRequests(this);
   private final StepHistory history = new StepHistory();
   private WorkerAssignment.ComponentPlan plan;
   private Runnable onChange = () -> {};
@@ -70,7 +70,7 @@ public final class Replica {
     this.services = services;
     revisions = new RevisionChain(this, services);
     outputs = new ReplicaOutputs(this, services.outputLogs());
-    haltEvidence = new HaltEvidence(this, services.writer());
+    haltReporter = new HaltReporter(this, services.writer());
     isAssigned = statistics != null;
     position.recordComputedTicks(
         services.epochs().getTiming().getTickAt(services.environment().clock().getUnixUs()) + 1);
@@ -173,9 +173,9 @@ public final class Replica {
    */
   public void discardState(ReplicaState next) {
     outputs.closeLogs();
-    imageRequests.refuseAll();
+    snapshotRequests.refuseAll();
     history.clear();
-    haltEvidence.clear();
+    haltReporter.clear();
     if (isStepping()) {
       abandonedState = next;
     } else {
@@ -235,9 +235,9 @@ public final class Replica {
     return state != null && unconfirmedCopyCutTick == plan.cutTick();
   }
 
-  /** Returns an image of the current state. */
-  public SnapshotImage openImage() {
-    return new LiveImage(getStreamId(), getNextTick() - 1, requireNonNull(state).openSnapshot());
+  /** Returns a snapshot of the current state. */
+  public ReadableSnapshot openSnapshot() {
+    return new LiveSnapshot(getStreamId(), getNextTick() - 1, requireNonNull(state).openSnapshot());
   }
 
   public void reportChange() {
@@ -340,16 +340,16 @@ public final class Replica {
     return history;
   }
 
-  public HaltEvidence getHaltEvidence() {
-    return haltEvidence;
+  public HaltReporter getHaltReporter() {
+    return haltReporter;
   }
 
   public @Nullable ReplicaStatistics getStatistics() {
     return statistics;
   }
 
-  public ImageRequests getImageRequests() {
-    return imageRequests;
+  public SnapshotRequests getSnapshotRequests() {
+    return snapshotRequests;
   }
 
   void setReplicaState(ReplicaState next) {
@@ -387,14 +387,14 @@ public final class Replica {
   /** Makes the cursor call {@link #handleTickEnd} after the next tick, if that has any work. */
   void observeTicksIfNeeded() {
     if (revisions.getHandoff() != null
-        || imageRequests.getFirstTick() != Long.MAX_VALUE
+        || snapshotRequests.getFirstTick() != Long.MAX_VALUE
         || suspicion.isAwaitingOutput()) {
       position.observeTicks();
     }
   }
 
   void handleTickEnd() {
-    imageRequests.serveDueRequests(getNextTick() - 1);
+    snapshotRequests.serveDueRequests(getNextTick() - 1);
     StateHandoff handoff = revisions.getHandoff();
     if (handoff != null) {
       handoff.catchUp();
@@ -447,7 +447,7 @@ public final class Replica {
     position.leaveCursor();
     abandonedState = ReplicaState.DIVERGED;
     revisions.handleFreedState();
-    imageRequests.refuseAll();
+    snapshotRequests.refuseAll();
     if (state != null) {
       state.close();
     }

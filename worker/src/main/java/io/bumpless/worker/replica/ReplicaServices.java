@@ -11,7 +11,7 @@ import io.bumpless.worker.snapshot.CheckpointWriter;
 import io.bumpless.worker.snapshot.IncrementalPolicy;
 import io.bumpless.worker.snapshot.SavedStateStore;
 import io.bumpless.worker.statistics.WorkerStatistics;
-import io.bumpless.worker.transfer.ImageClient;
+import io.bumpless.worker.transfer.SnapshotClient;
 
 /** The parts of a worker that all its replicas share. */
 public record ReplicaServices(
@@ -26,7 +26,7 @@ public record ReplicaServices(
     CheckpointStore store,
     CheckpointWriter writer,
     SavedStateStore savedStates,
-    ImageClient imageClient,
+    SnapshotClient snapshotClient,
     WorkerStatistics statistics) {
 
   /** {@code onActivation} runs when a gateway has told the activation tick of an epoch. */
@@ -53,7 +53,7 @@ public record ReplicaServices(
         store,
         writer,
         new SavedStateStore(store, writer),
-        new ImageClient(environment, pacer),
+        new SnapshotClient(environment, pacer),
         new WorkerStatistics(environment.clock()::getMonotonicNs));
   }
 

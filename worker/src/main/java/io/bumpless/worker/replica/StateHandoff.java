@@ -77,7 +77,7 @@ public final class StateHandoff {
       handleError(running);
     } else if (!isAdvancing && !running.isReady()) {
       isAdvancing = true;
-      pacer.execute(Scheduler.Lane.BULK, () -> running.advance(SLICE_BYTES), this::finishSlice);
+      pacer.execute(Scheduler.Executor.BULK, () -> running.advance(SLICE_BYTES), this::finishSlice);
     }
   }
 

@@ -60,11 +60,11 @@ public final class TickCursor {
     replicas.forEach(Replica::abandonTick);
   }
 
-  /** Returns the lowest tick after which a peer waits for an image, or {@link Long#MAX_VALUE}. */
-  public long findFirstImageTick() {
+  /** Returns the lowest tick after which a peer waits for a snapshot, or {@link Long#MAX_VALUE}. */
+  public long findFirstSnapshotTick() {
     long tick = Long.MAX_VALUE;
     for (int slot = findObserver(0); slot >= 0; slot = findObserver(slot + 1)) {
-      tick = Math.min(tick, replicas.get(slot).getImageRequests().getFirstTick());
+      tick = Math.min(tick, replicas.get(slot).getSnapshotRequests().getFirstTick());
     }
     return tick;
   }

@@ -16,7 +16,7 @@ public abstract class Job {
    * While positive, the job runs off the event loop. It counts the timely ticks until it may
    * return.
    */
-  int probationTickCount;
+  int remainingDetachedTickCount;
 
   /** Whether the last step of a slow component has overrun. */
   boolean hasSlowStepOverrun;
@@ -24,8 +24,8 @@ public abstract class Job {
   @Nullable Runnable onDetachedCompletion;
 
   /** Returns true while the job runs off the event loop. */
-  protected final boolean isOnProbation() {
-    return probationTickCount > 0;
+  protected final boolean hasDetachedTicks() {
+    return remainingDetachedTickCount > 0;
   }
 
   protected abstract long getTick();

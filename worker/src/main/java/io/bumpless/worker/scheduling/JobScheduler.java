@@ -43,7 +43,7 @@ public final class JobScheduler {
   /** Covers class loading and page faults in a step that is otherwise within its time. */
   private static final long OVERRUN_TOLERANCE_NS = 10_000_000;
 
-  private static final int PROBATION_TICK_COUNT = 5;
+  private static final int DETACHED_TICK_COUNT = 5;
 
   private final Clock clock;
   private final Scheduler scheduler;
@@ -193,17 +193,17 @@ public final class JobScheduler {
     if (job.onDetachedCompletion == null) {
       job.onDetachedCompletion =
           () -> {
-            job.probationTickCount = PROBATION_TICK_COUNT;
+            job.remainingDetachedTickCount = DETACHED_TICK_COUNT;
             finishSteps(job);
           };
     }
     if (job.getRate().hasLongPeriod() && job.getRate().isReleaseTick(job.getTick())) {
       startSlowStep(job);
-    } else if (job.probationTickCount > 0) {
+    } else if (job.remainingDetachedTickCount > 0) {
       scheduler.execute(
-          Scheduler.Lane.OVERRUN,
+          Scheduler.Executor.OVERRUN,
           job.prepareSteps(Long.MAX_VALUE)::run,
-          () -> finishProbationTick(job));
+          () -> finishDetachedTick(job));
     } else {
       scheduler.runDetachable(
           getOverrunNs(job.getNextStepNs()) + SLICE_NS,
@@ -215,7 +215,7 @@ public final class JobScheduler {
 
   /** A replica that catches up keeps its rank, or it would gain only one step per long step. */
   private void startSlowStep(Job job) {
-    job.probationTickCount = 0;
+    job.remainingDetachedTickCount = 0;
     Runnable task = job.prepareSteps(Long.MAX_VALUE);
     Runnable onCompletion =
         () -> {
@@ -230,9 +230,10 @@ public final class JobScheduler {
     }
   }
 
-  private void finishProbationTick(Job job) {
+  private void finishDetachedTick(Job job) {
     if (job.hasComputed()) {
-      job.probationTickCount = job.hasOverrun() ? PROBATION_TICK_COUNT : job.probationTickCount - 1;
+      job.remainingDetachedTickCount =
+          job.hasOverrun() ? DETACHED_TICK_COUNT : job.remainingDetachedTickCount - 1;
     }
     finishSteps(job);
   }

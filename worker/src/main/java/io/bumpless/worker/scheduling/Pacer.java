@@ -53,11 +53,11 @@ public final class Pacer {
   }
 
   /** Like {@link Scheduler#submit}, but delays the completion to keep the duty cycle. */
-  public <T> void submit(Scheduler.Lane lane, Callable<T> task, Consumer<T> onCompletion) {
+  public <T> void submit(Scheduler.Executor executor, Callable<T> task, Consumer<T> onCompletion) {
 
     scheduler.submit(
-        lane,
-        () -> measureTask(lane, task),
+        executor,
+        () -> measureTask(executor, task),
         timed -> {
           long nowNs = clock.getMonotonicNs();
           long pauseStartNs = Math.max(pausedUntilNs, nowNs);
@@ -72,9 +72,9 @@ public final class Pacer {
   }
 
   /** Like {@link #submit}, for a task without a result. */
-  public void execute(Scheduler.Lane lane, Scheduler.Task task, Runnable onCompletion) {
+  public void execute(Scheduler.Executor executor, Scheduler.Task task, Runnable onCompletion) {
     submit(
-        lane,
+        executor,
         () -> {
           task.run();
           return onCompletion;
@@ -93,15 +93,15 @@ public final class Pacer {
     windowLatenessNs = Math.max(windowLatenessNs, monotonicNs - timing.getStartUs(tick) * 1000);
   }
 
-  private <T> Timed<T> measureTask(Scheduler.Lane lane, Callable<T> task) throws Exception {
-    long startNs = readUsageNs(lane);
+  private <T> Timed<T> measureTask(Scheduler.Executor executor, Callable<T> task) throws Exception {
+    long startNs = readUsageNs(executor);
     T result = task.call();
-    return new Timed<>(result, readUsageNs(lane) - startNs);
+    return new Timed<>(result, readUsageNs(executor) - startNs);
   }
 
   /** A task that cycles have preempted has yielded already, so that time earns no pause. */
-  private long readUsageNs(Scheduler.Lane lane) {
-    return lane == Scheduler.Lane.DISK ? clock.getMonotonicNs() : clock.getThreadCpuNs();
+  private long readUsageNs(Scheduler.Executor executor) {
+    return executor == Scheduler.Executor.DISK ? clock.getMonotonicNs() : clock.getThreadCpuNs();
   }
 
   private void adjustDutyCycle() {

@@ -4,7 +4,7 @@ import io.bumpless.engine.State;
 import io.bumpless.protocol.ShadowPlan;
 import io.bumpless.worker.recovery.StateSink;
 import io.bumpless.worker.replica.ReplicaServices;
-import io.bumpless.worker.transfer.ImageClient;
+import io.bumpless.worker.transfer.SnapshotClient;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -65,7 +65,7 @@ final class ShadowStates {
         long tick) {
       super(services.environment().scheduler());
       this.streamIds = streamIds;
-      ImageClient client = services.imageClient();
+      SnapshotClient client = services.snapshotClient();
       startDownload(
           sink ->
               source.savedState() != null
@@ -77,7 +77,7 @@ final class ShadowStates {
     @Override
     public void handleCompletion() {
       completedCount++;
-      hasFailed |= getImageCount() != streamIds.size() || findError() != null;
+      hasFailed |= getSnapshotCount() != streamIds.size() || findError() != null;
     }
 
     @Override

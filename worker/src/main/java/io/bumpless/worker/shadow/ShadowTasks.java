@@ -12,7 +12,7 @@ import java.util.function.Supplier;
  * Runs the tasks of all shadow runs of a worker, so that none delays a live step or stops the node.
  */
 final class ShadowTasks {
-  /** Live steps that have overrun use the same lane, and must find one of its threads idle. */
+  /** Live steps that have overrun use the same executor, and must find one of its threads idle. */
   private static final int MAX_RUNNING_COUNT = 4;
 
   private final Pacer pacer;
@@ -27,7 +27,7 @@ final class ShadowTasks {
     waitingTasks.add(
         () ->
             pacer.submit(
-                Scheduler.Lane.OVERRUN,
+                Scheduler.Executor.OVERRUN,
                 () -> Outcome.capture(task),
                 outcome -> {
                   runningCount--;

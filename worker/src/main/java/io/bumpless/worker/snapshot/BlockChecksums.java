@@ -1,12 +1,12 @@
 package io.bumpless.worker.snapshot;
 
-import static io.bumpless.worker.snapshot.SnapshotImage.BLOCK_BYTES;
+import static io.bumpless.worker.snapshot.ReadableSnapshot.BLOCK_BYTES;
 
 import java.util.Arrays;
 import java.util.zip.CRC32C;
 
 /**
- * The CRC-32C of each block of an image, which follows a change without reading the block.
+ * The CRC-32C of each block of a snapshot, which follows a change without reading the block.
  *
  * <p>A CRC is linear. Replacing some bytes adds the difference between their old and new CRC,
  * multiplied by x^(8n) in the field of the CRC, where n bytes of the block follow them.
@@ -18,13 +18,13 @@ final class BlockChecksums {
   private static final int[] FACTORS_BY_DISTANCE = computeFactors();
 
   private final CRC32C crc = new CRC32C();
-  private final long imageBytes;
+  private final long snapshotBytes;
   private final int[] checksums;
 
-  /** Starts from the checksums of an earlier image, whose size may differ. */
-  BlockChecksums(int[] earlierChecksums, long imageBytes) {
-    this.imageBytes = imageBytes;
-    checksums = Arrays.copyOf(earlierChecksums, (int) Math.ceilDiv(imageBytes, BLOCK_BYTES));
+  /** Starts from the checksums of an earlier snapshot, whose size may differ. */
+  BlockChecksums(int[] earlierChecksums, long snapshotBytes) {
+    this.snapshotBytes = snapshotBytes;
+    checksums = Arrays.copyOf(earlierChecksums, (int) Math.ceilDiv(snapshotBytes, BLOCK_BYTES));
   }
 
   int[] getValues() {
@@ -36,7 +36,8 @@ final class BlockChecksums {
     for (int appliedBytes = 0; appliedBytes < length; ) {
       long offset = startOffset + appliedBytes;
       int blockIndex = (int) (offset / BLOCK_BYTES);
-      int remainingBytes = (int) (Math.min((blockIndex + 1L) * BLOCK_BYTES, imageBytes) - offset);
+      int remainingBytes =
+          (int) (Math.min((blockIndex + 1L) * BLOCK_BYTES, snapshotBytes) - offset);
       int partBytes = Math.min(length - appliedBytes, remainingBytes);
       int difference =
           computeCrc(oldBytes, start + appliedBytes, partBytes)

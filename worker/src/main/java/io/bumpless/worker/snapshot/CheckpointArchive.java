@@ -35,7 +35,7 @@ import java.util.stream.Stream;
  * Keeps about one snapshot of each component per 85 minutes for 8 days, from which operators replay
  * past ticks. No recovery reads it. It also serves the snapshots that are still in use, and keeps
  * those that an operator is reading. Apart from the methods that only compute with ticks, it is
- * confined to {@link Scheduler.Lane#DISK}.
+ * confined to {@link Scheduler.Executor#DISK}.
  */
 public final class CheckpointArchive {
   /** Every region writes a snapshot within this time from the start of an archive interval. */
@@ -65,7 +65,8 @@ public final class CheckpointArchive {
   private final List<CheckpointFile.Index> leasedFiles = new ArrayList<>();
 
   /** The chains of deltas that operators are reading part by part, least recently read first. */
-  private final SequencedMap<List<DiskImage.Layer>, DiskImage> chainReads = new LinkedHashMap<>();
+  private final SequencedMap<List<DiskSnapshot.Layer>, DiskSnapshot> chainReads =
+      new LinkedHashMap<>();
 
   private volatile int rateHz = 1;
   private boolean isLoaded;
@@ -92,7 +93,7 @@ public final class CheckpointArchive {
   }
 
   /** Offers a snapshot that recovery no longer needs, while others keep its file in use. */
-  void releaseImage(String name, CheckpointFile.Extent extent) {
+  void releaseSnapshot(String name, CheckpointFile.Extent extent) {
     releasedExtentsByFile.computeIfAbsent(name, _ -> new ArrayList<>()).add(extent);
   }
 
@@ -101,17 +102,18 @@ public final class CheckpointArchive {
   }
 
   /**
-   * Archives or deletes a file that recovery no longer needs. One with a revoked image is deleted.
+   * Archives or deletes a file that recovery no longer needs. One with a revoked snapshot is
+   * deleted.
    */
-  void releaseFile(String name, boolean hasRevokedImage) throws IOException {
+  void releaseFile(String name, boolean hasRevokedSnapshot) throws IOException {
     deleteExpiredLeases();
     releasedExtentsByFile.remove(name);
     CheckpointFile.Index index = liveFiles.remove(name);
     if (index == null
-        || hasRevokedImage
+        || hasRevokedSnapshot
         || index.extents().stream().noneMatch(this::isArchived)
         || exceedsShare(index)) {
-      if (index != null && !hasRevokedImage && isLeased(index)) {
+      if (index != null && !hasRevokedSnapshot && isLeased(index)) {
         environment.storage().rename(name, CheckpointFile.PARTIAL_PREFIX + name);
         leasedFiles.add(selectComponents(CheckpointFile.PARTIAL_PREFIX + name, index));
       } else {
@@ -136,7 +138,7 @@ public final class CheckpointArchive {
           if (liveFiles.containsKey(index.name())) {
             renewLease(extent.tick());
           }
-          extents.merge(extent.tick(), extent, CheckpointArchive::preferWholeImage);
+          extents.merge(extent.tick(), extent, CheckpointArchive::preferWholeSnapshot);
         }
       }
     }
@@ -150,7 +152,7 @@ public final class CheckpointArchive {
                   environment.nodeName(),
                   extent.streamId(),
                   extent.tick(),
-                  extent.getImageBytes()));
+                  extent.getSnapshotBytes()));
         }
       }
     }
@@ -158,7 +160,7 @@ public final class CheckpointArchive {
   }
 
   StateResult readPart(StateOperation.ReadSnapshot request) throws IOException {
-    List<DiskImage.Layer> layers =
+    List<DiskSnapshot.Layer> layers =
         LayerResolver.findLayers(
             listFiles(),
             new TransferMessage.Selector(request.streamId(), request.tick(), request.tick(), null));
@@ -167,13 +169,14 @@ public final class CheckpointArchive {
           "the snapshot of tick " + request.tick() + " has been deleted");
     }
     layers.forEach(layer -> renewLease(layer.extent().tick()));
-    DiskImage image = chainReads.remove(layers);
-    image = image == null ? DiskImage.create(environment.storage(), layers) : image;
-    StateResult result = StateExporter.readPart(image, request.offset());
-    if (layers.size() > 1 && request.offset() + StateOperation.PART_BYTES < image.getSizeBytes()) {
-      chainReads.put(layers, image);
+    DiskSnapshot snapshot = chainReads.remove(layers);
+    snapshot = snapshot == null ? DiskSnapshot.create(environment.storage(), layers) : snapshot;
+    StateResult result = StateExporter.readPart(snapshot, request.offset());
+    if (layers.size() > 1
+        && request.offset() + StateOperation.PART_BYTES < snapshot.getSizeBytes()) {
+      chainReads.put(layers, snapshot);
     } else {
-      image.close();
+      snapshot.close();
     }
     if (chainReads.size() > MAX_CHAIN_READ_COUNT) {
       requireNonNull(chainReads.pollFirstEntry()).getValue().close();
@@ -181,49 +184,51 @@ public final class CheckpointArchive {
     return result;
   }
 
-  /** Answers {@code request} with at most {@code maxImageCount} archived snapshots. */
-  public TransferMessage.ArchivePage listArchivedImages(
-      TransferMessage.ListArchive request, int maxImageCount) throws IOException {
+  /** Answers {@code request} with at most {@code maxSnapshotCount} archived snapshots. */
+  public TransferMessage.ArchivePage listArchivedSnapshots(
+      TransferMessage.ListArchive request, int maxSnapshotCount) throws IOException {
     loadIndexes();
-    TransferMessage.Image cursor = request.cursor();
-    NavigableSet<TransferMessage.Image> images = new TreeSet<>(TransferMessage.Image.NEWEST_FIRST);
+    TransferMessage.Snapshot cursor = request.cursor();
+    NavigableSet<TransferMessage.Snapshot> snapshots =
+        new TreeSet<>(TransferMessage.Snapshot.NEWEST_FIRST);
     boolean isLast = true;
     for (CheckpointFile.Index index : listOfferedFiles()) {
       for (CheckpointFile.Extent extent : index.extents()) {
-        TransferMessage.Image image = describeImage(extent);
-        if (cursor == null || TransferMessage.Image.NEWEST_FIRST.compare(image, cursor) > 0) {
-          images.add(image);
+        TransferMessage.Snapshot snapshot = describeSnapshot(extent);
+        if (cursor == null || TransferMessage.Snapshot.NEWEST_FIRST.compare(snapshot, cursor) > 0) {
+          snapshots.add(snapshot);
         }
-        if (images.size() > maxImageCount) {
-          images.pollLast();
+        if (snapshots.size() > maxSnapshotCount) {
+          snapshots.pollLast();
           isLast = false;
         }
       }
     }
-    return new TransferMessage.ArchivePage(request.transferId(), List.copyOf(images), isLast);
+    return new TransferMessage.ArchivePage(request.transferId(), List.copyOf(snapshots), isLast);
   }
 
-  /** Returns those of {@code images} that are archived, not yet opened. */
-  public List<DiskImage> findArchivedImages(List<TransferMessage.Image> images) throws IOException {
+  /** Returns those of {@code snapshots} that are archived, not yet opened. */
+  public List<DiskSnapshot> findArchivedSnapshots(List<TransferMessage.Snapshot> snapshots)
+      throws IOException {
     loadIndexes();
-    Set<TransferMessage.Image> remaining = new HashSet<>(images);
-    List<DiskImage> found = new ArrayList<>();
+    Set<TransferMessage.Snapshot> remaining = new HashSet<>(snapshots);
+    List<DiskSnapshot> found = new ArrayList<>();
     for (CheckpointFile.Index index : listOfferedFiles()) {
       for (CheckpointFile.Extent extent : index.extents()) {
-        if (remaining.remove(describeImage(extent))) {
+        if (remaining.remove(describeSnapshot(extent))) {
           found.add(
-              new CheckpointFile.Image(
-                  environment.storage(), new DiskImage.Layer(index.name(), extent)));
+              new CheckpointFile.Snapshot(
+                  environment.storage(), new DiskSnapshot.Layer(index.name(), extent)));
         }
       }
     }
     return found;
   }
 
-  /** Stops offering {@code image}, which failed a read, until the next restart. */
-  public void excludeUnreadable(SnapshotImage image) {
+  /** Stops offering {@code snapshot}, which failed a read, until the next restart. */
+  public void excludeUnreadable(ReadableSnapshot snapshot) {
     for (CheckpointFile.Index index : List.copyOf(archivedFiles)) {
-      if (image instanceof DiskImage read
+      if (snapshot instanceof DiskSnapshot read
           && read.getLastReadLayer().fileName().equals(index.name())) {
         archivedFiles.remove(index);
         archivedFiles.add(
@@ -232,8 +237,8 @@ public final class CheckpointArchive {
                 index.extents().stream()
                     .filter(
                         extent ->
-                            extent.streamId() != image.getStreamId()
-                                || extent.tick() != image.getTick())
+                            extent.streamId() != snapshot.getStreamId()
+                                || extent.tick() != snapshot.getTick())
                     .toList()));
       }
     }
@@ -255,11 +260,11 @@ public final class CheckpointArchive {
         space.usableBytes() - shareBytes);
   }
 
-  private static TransferMessage.Image describeImage(CheckpointFile.Extent extent) {
-    return new TransferMessage.Image(extent.streamId(), extent.tick(), extent.sizeBytes());
+  private static TransferMessage.Snapshot describeSnapshot(CheckpointFile.Extent extent) {
+    return new TransferMessage.Snapshot(extent.streamId(), extent.tick(), extent.sizeBytes());
   }
 
-  private static CheckpointFile.Extent preferWholeImage(
+  private static CheckpointFile.Extent preferWholeSnapshot(
       CheckpointFile.Extent first, CheckpointFile.Extent second) {
     return first.delta() == null ? first : second;
   }

@@ -19,7 +19,7 @@ import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The format of a checkpoint file: images one after another or one {@link Delta}, their {@link
+ * The format of a checkpoint file: snapshots one after another or one {@link Delta}, their {@link
  * Index}, and a footer with the index's length and checksum, the format version and a magic number.
  */
 public final class CheckpointFile {
@@ -28,14 +28,14 @@ public final class CheckpointFile {
 
   private static final int MAGIC = 0x4250434b;
   private static final int FORMAT_VERSION = FormatVersions.CHECKPOINT;
-  private static final int MAX_CACHED_IMAGE_BYTES = 64 << 10;
+  private static final int MAX_CACHED_SNAPSHOT_BYTES = 64 << 10;
   private static final int FOOTER_BYTES = 4 * Integer.BYTES;
   private static final Codec<Index> INDEX_CODEC = Codec.of(Index.class);
 
   /**
    * Where a snapshot lies in the file, with the CRC-32C of each stored block.
    *
-   * @param delta null if those blocks are the whole image
+   * @param delta null if those blocks are the whole snapshot
    */
   public record Extent(
       int streamId,
@@ -44,13 +44,13 @@ public final class CheckpointFile {
       long sizeBytes,
       int[] blockChecksums,
       @Since(2) @Nullable Delta delta) {
-    /** Returns the digest of the whole image. */
+    /** Returns the digest of the whole snapshot. */
     public int computeDigest() {
-      return delta == null ? ImageDigest.computeValue(blockChecksums) : delta.digest();
+      return delta == null ? SnapshotDigest.computeValue(blockChecksums) : delta.digest();
     }
 
-    long getImageBytes() {
-      return delta == null ? sizeBytes : delta.getImageBytes();
+    long getSnapshotBytes() {
+      return delta == null ? sizeBytes : delta.getSnapshotBytes();
     }
   }
 
@@ -91,7 +91,8 @@ public final class CheckpointFile {
   }
 
   /**
-   * Writes one file on {@link Scheduler.Lane#DISK}. The file gets its name only once it is durable.
+   * Writes one file on {@link Scheduler.Executor#DISK}. The file gets its name only once it is
+   * durable.
    */
   public static final class Writer {
     private final Storage storage;
@@ -107,12 +108,12 @@ public final class CheckpointFile {
       this.suffix = Long.toHexString(environment.random().nextLong());
     }
 
-    public void startImage(int streamId, long tick) {
+    public void startSnapshot(int streamId, long tick) {
       finishExtent(null);
       current = new Extent(streamId, tick, position, 0, new int[0], null);
     }
 
-    /** Appends whole blocks, or the rest, of the current image. */
+    /** Appends whole blocks, or the rest, of the current snapshot. */
     public void writeBlocks(byte[] bytes, int start, int length) throws IOException {
       for (int checksum : Checksums.computeBlockChecksums(bytes, start, length)) {
         currentChecksums.addInt(checksum);
@@ -120,7 +121,7 @@ public final class CheckpointFile {
       append(ByteBuffer.wrap(bytes, start, length));
     }
 
-    /** Ends the current image, whose blocks are the pages of {@code delta}. */
+    /** Ends the current snapshot, whose blocks are the pages of {@code delta}. */
     void declareDelta(Delta delta) {
       finishExtent(delta);
     }
@@ -182,13 +183,13 @@ public final class CheckpointFile {
   }
 
   /** The stored blocks of one extent. Every block is verified as it is read. */
-  public static final class Image implements DiskImage {
+  public static final class Snapshot implements DiskSnapshot {
     private final Storage storage;
     private final String name;
     private final Extent extent;
     private @Nullable StorageFile file;
 
-    Image(Storage storage, Layer layer) {
+    Snapshot(Storage storage, Layer layer) {
       this.storage = storage;
       name = layer.fileName();
       extent = layer.extent();
@@ -222,19 +223,19 @@ public final class CheckpointFile {
     @Override
     public boolean read(long offset, byte[] target, int targetOffset, int length)
         throws IOException {
-      // The page cache reads ahead, so thousands of small images do not each wait for the disk.
+      // The page cache reads ahead, so thousands of small snapshots do not each wait for the disk.
       // It also spares each delta of a chain a buffer for direct I/O.
       Storage.AccessPattern pattern =
-          extent.sizeBytes() <= MAX_CACHED_IMAGE_BYTES || extent.delta() != null
+          extent.sizeBytes() <= MAX_CACHED_SNAPSHOT_BYTES || extent.delta() != null
               ? Storage.AccessPattern.RANDOM
               : Storage.AccessPattern.SEQUENTIAL;
       boolean isIntact = tryRead(pattern, offset, target, targetOffset, length);
       if (!isIntact) {
-        // A corrupt image is deleted, so a single faulty read, or its buffer, must not decide.
+        // A corrupt snapshot is deleted, so a single faulty read, or its buffer, must not decide.
         close();
         isIntact = tryRead(Storage.AccessPattern.SEQUENTIAL, offset, target, targetOffset, length);
       }
-      // An open file holds a direct buffer, and one transfer can have thousands of images.
+      // An open file holds a direct buffer, and one transfer can have thousands of snapshots.
       if (offset + length == extent.sizeBytes()) {
         close();
       }

@@ -99,19 +99,19 @@ public final class CheckpointStore {
   }
 
   /**
-   * Starts to read back everything that the snapshots consist of. Large images wait while {@code
+   * Starts to read back everything that the snapshots consist of. Large snapshots wait while {@code
    * isDiskBusy}.
    */
   public void verifySnapshots(Pacer pacer, BooleanSupplier isDiskBusy) {
-    List<CheckpointFile.Image> images =
+    List<CheckpointFile.Snapshot> snapshots =
         snapshotsByStream.values().stream()
-            .flatMap(snapshots -> snapshots.values().stream())
+            .flatMap(nodesByTick -> nodesByTick.values().stream())
             .flatMap(node -> node.listLayers().stream())
             .distinct()
-            .map(layer -> new CheckpointFile.Image(environment.storage(), layer))
+            .map(layer -> new CheckpointFile.Snapshot(environment.storage(), layer))
             .toList();
     new DiskVerifier(
-            this, environment.scheduler(), pacer, isDiskBusy, images, () -> isVerified = true)
+            this, environment.scheduler(), pacer, isDiskBusy, snapshots, () -> isVerified = true)
         .verifyFrom(0);
   }
 
@@ -119,12 +119,12 @@ public final class CheckpointStore {
     return isVerified;
   }
 
-  /** Revokes the snapshots that still need the file in which a read of {@code image} failed. */
-  public void revokeUnreadable(SnapshotImage image) {
-    if (!(image instanceof DiskImage read)) {
+  /** Revokes the snapshots that still need the file in which a read of {@code snapshot} failed. */
+  public void revokeUnreadable(ReadableSnapshot snapshot) {
+    if (!(snapshot instanceof DiskSnapshot read)) {
       return;
     }
-    for (SnapshotNode node : List.copyOf(getSnapshots(image.getStreamId()).values())) {
+    for (SnapshotNode node : List.copyOf(getSnapshots(snapshot.getStreamId()).values())) {
       SnapshotNode corrupt = node.findInChain(each -> each.layer.equals(read.getLastReadLayer()));
       if (corrupt != null) {
         corrupt.isCorrupt = true;
@@ -152,14 +152,14 @@ public final class CheckpointStore {
 
   /** Deletes a component's snapshots from {@code firstTick} to just before {@code endTick}. */
   public void deleteRange(int streamId, long firstTick, long endTick) {
-    NavigableMap<Long, SnapshotNode> snapshots = getSnapshots(streamId);
-    for (var entry = snapshots.ceilingEntry(firstTick);
+    NavigableMap<Long, SnapshotNode> nodesByTick = getSnapshots(streamId);
+    for (var entry = nodesByTick.ceilingEntry(firstTick);
         entry != null && entry.getKey() < endTick;
-        entry = snapshots.ceilingEntry(firstTick)) {
-      snapshots.remove(entry.getKey());
+        entry = nodesByTick.ceilingEntry(firstTick)) {
+      nodesByTick.remove(entry.getKey());
       offerIfArchived(entry.getValue());
       digests.removeDigest(streamId, entry.getKey());
-      releaseSnapshot(entry.getValue());
+      releaseSnapshotNode(entry.getValue());
     }
   }
 
@@ -206,12 +206,12 @@ public final class CheckpointStore {
   }
 
   /** Returns the selected snapshot, not yet opened, or null. */
-  public @Nullable DiskImage findImage(TransferMessage.Selector selector) {
-    SnapshotNode node = findSnapshot(selector);
-    return node == null ? null : DiskImage.create(environment.storage(), node.listLayers());
+  public @Nullable DiskSnapshot findSnapshot(TransferMessage.Selector selector) {
+    SnapshotNode node = findSnapshotNode(selector);
+    return node == null ? null : DiskSnapshot.create(environment.storage(), node.listLayers());
   }
 
-  @Nullable SnapshotNode findSnapshot(TransferMessage.Selector selector) {
+  @Nullable SnapshotNode findSnapshotNode(TransferMessage.Selector selector) {
     Map.Entry<Long, SnapshotNode> entry =
         getSnapshots(selector.streamId()).floorEntry(selector.maxTick());
     return entry == null
@@ -249,7 +249,7 @@ public final class CheckpointStore {
     addFile(index, _ -> true);
   }
 
-  /** Adds the whole images that {@code isValid} accepts by position, and revokes the others. */
+  /** Adds the whole snapshots that {@code isValid} accepts by position, and revokes the others. */
   void addFile(CheckpointFile.Index index, IntPredicate isValid) {
     List<SnapshotNode> nodes = files.createNodes(index, null);
     for (int position = 0; position < nodes.size(); position++) {
@@ -273,7 +273,7 @@ public final class CheckpointStore {
     files.retainNode(node);
   }
 
-  void releaseSnapshot(SnapshotNode node) {
+  void releaseSnapshotNode(SnapshotNode node) {
     files.releaseNode(node);
   }
 
@@ -287,7 +287,7 @@ public final class CheckpointStore {
   }
 
   /**
-   * Makes the whole image in {@code index} the content of the delta {@code node}. Returns false,
+   * Makes the whole snapshot in {@code index} the content of the delta {@code node}. Returns false,
    * and deletes that file, if its digest differs or the snapshot has been revoked.
    */
   boolean finishCompaction(SnapshotNode node, CheckpointFile.@Nullable Index index) {
@@ -303,7 +303,7 @@ public final class CheckpointStore {
         offerIfArchived(node);
       }
     }
-    releaseSnapshot(node);
+    releaseSnapshotNode(node);
     return isReplaced;
   }
 
@@ -311,7 +311,7 @@ public final class CheckpointStore {
   private void addNode(SnapshotNode node, boolean isValid) {
     if (!isValid) {
       writeTombstone(node);
-      releaseSnapshot(node);
+      releaseSnapshotNode(node);
       return;
     }
     int streamId = node.getStreamId();
@@ -320,7 +320,7 @@ public final class CheckpointStore {
     digests.putDigest(streamId, node.getTick(), node.digest);
     if (replaced != null) {
       writeTombstone(replaced);
-      releaseSnapshot(replaced);
+      releaseSnapshotNode(replaced);
     }
     // Rejecting it again after a restart would revoke this newer snapshot.
     Map.Entry<Long, SnapshotNode> older = getSnapshots(streamId).lowerEntry(node.getTick());
@@ -342,8 +342,8 @@ public final class CheckpointStore {
 
   private void offerIfArchived(SnapshotNode node) {
     if (isArchivable(node)) {
-      DiskImage.Layer layer = node.layer;
-      files.runOnDiskLane(() -> archive.releaseImage(layer.fileName(), layer.extent()));
+      DiskSnapshot.Layer layer = node.layer;
+      files.runOnDiskExecutor(() -> archive.releaseSnapshot(layer.fileName(), layer.extent()));
       onArchived.run();
     }
   }

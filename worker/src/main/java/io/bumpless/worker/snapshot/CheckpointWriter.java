@@ -32,7 +32,7 @@ public final class CheckpointWriter {
   private static final long SHARED_FILE_INTERVAL_NS = 1_000_000_000;
 
   private static final long SHARED_FILE_BURST_NS = 10 * SHARED_FILE_INTERVAL_NS;
-  private static final long MAX_SHARED_IMAGE_BYTES = 4 << 20;
+  private static final long MAX_SHARED_SNAPSHOT_BYTES = 4 << 20;
 
   /**
    * For all snapshots of a worker that a cut or a change waits for. At twice this rate, the workers
@@ -40,8 +40,8 @@ public final class CheckpointWriter {
    */
   private static final long FOREGROUND_BYTES_PER_SECOND = 128 << 20;
 
-  /** Per component, because each unwritten image retains the data that later steps overwrite. */
-  private static final int MAX_PENDING_IMAGES = 4;
+  /** Per component, because each unwritten snapshot retains the data that later steps overwrite. */
+  private static final int MAX_PENDING_SNAPSHOTS = 4;
 
   /**
    * While no cut completes, each snapshot beyond these doubles the interval, which bounds disk use.
@@ -51,11 +51,11 @@ public final class CheckpointWriter {
   private final Environment environment;
   private final CheckpointStore store;
   private final IncrementalPolicy policy;
-  private final PendingImages pending = new PendingImages();
+  private final PendingSnapshots pending = new PendingSnapshots();
   private final FileJob.Starter starter;
   private final SnapshotChain.Context chainContext;
   private final Map<Integer, SnapshotChain> chainsByStream = new TreeMap<>();
-  private final List<SnapshotImage> collected = new ArrayList<>();
+  private final List<ReadableSnapshot> collected = new ArrayList<>();
 
   /** The time at which a token bucket allows the newest shared file. */
   private long sharedFileNs = Long.MIN_VALUE;
@@ -83,15 +83,16 @@ public final class CheckpointWriter {
 
   /** Returns true if the scheduled snapshots of {@code state} are deltas. */
   public boolean isIncremental(ComponentPlan plan, State state) {
-    // The archive of a single replica copies whole images, and no peer confirms a derived digest.
+    // The archive of a single replica copies whole snapshots, and no peer confirms a derived
+    // digest.
     return state.getSizeBytes() >= policy.minStateBytes()
         && plan.hosts().size() > 1
-        && plan.archiveSource() == null;
+        && plan.snapshotSource() == null;
   }
 
   /**
    * Writes {@code state}, which is that after a tick of {@code schedule}, unless that snapshot
-   * exists already, or would let writes, files or unwritten images accumulate.
+   * exists already, or would let writes, files or unwritten snapshots accumulate.
    */
   public void writeScheduled(
       ComponentPlan plan, long tick, State state, CheckpointSchedule schedule) {
@@ -100,7 +101,7 @@ public final class CheckpointWriter {
     // Replicas that skip different counts of ticks still share those of the longer interval.
     long intervalCount = Long.lowestOneBit(tick / schedule.intervalTicks());
     if (hasSnapshot(streamId, tick)
-        || pending.countImages(streamId) >= MAX_PENDING_IMAGES
+        || pending.countSnapshots(streamId) >= MAX_PENDING_SNAPSHOTS
         || Long.numberOfTrailingZeros(intervalCount)
             < store.getTicks(streamId).size() - MAX_REGULAR_SNAPSHOTS
         || intervalCount
@@ -116,16 +117,17 @@ public final class CheckpointWriter {
       getOrStartChain(streamId, state).addSnapshot(tick, isArchived);
     } else {
       endChain(streamId);
-      write(new LiveImage(streamId, tick, state.openSnapshot()));
+      write(new LiveSnapshot(streamId, tick, state.openSnapshot()));
     }
   }
 
   /** Lets the next snapshot of {@code state} build on the stored one that it was loaded from. */
-  public void continueFromStored(ComponentPlan plan, TransferMessage.Selector image, State state) {
+  public void continueFromStored(
+      ComponentPlan plan, TransferMessage.Selector snapshot, State state) {
     if (isIncremental(plan, state)
-        && image.streamId() == plan.streamId()
-        && image.digest() != null) {
-      SnapshotNode node = store.findSnapshot(image);
+        && snapshot.streamId() == plan.streamId()
+        && snapshot.digest() != null) {
+      SnapshotNode node = store.findSnapshotNode(snapshot);
       if (node != null) {
         getOrStartChain(plan.streamId(), state).adoptSnapshot(node);
       }
@@ -161,16 +163,16 @@ public final class CheckpointWriter {
   }
 
   /** Keeps the component's unfinished snapshots out of the store. */
-  public void discardPendingImages(int streamId) {
-    pending.discardImages(streamId);
+  public void discardPendingSnapshots(int streamId) {
+    pending.discardSnapshots(streamId);
     endChain(streamId);
   }
 
-  /** Writes all of {@code image}, closes it, and adds it to the store. */
-  public void write(SnapshotImage image) {
-    pending.addImage(image);
-    if (image.getSizeBytes() > MAX_SHARED_IMAGE_BYTES) {
-      writeFile(List.of(image));
+  /** Writes all of {@code snapshot}, closes it, and adds it to the store. */
+  public void write(ReadableSnapshot snapshot) {
+    pending.addSnapshot(snapshot);
+    if (snapshot.getSizeBytes() > MAX_SHARED_SNAPSHOT_BYTES) {
+      writeFile(List.of(snapshot));
       return;
     }
     if (collected.isEmpty()) {
@@ -179,7 +181,7 @@ public final class CheckpointWriter {
       long delayNs = Math.max(COLLECTION_DELAY_NS, sharedFileNs - nowNs);
       environment.scheduler().schedule(delayNs, this::writeCollected);
     }
-    collected.add(image);
+    collected.add(snapshot);
   }
 
   /** A new chain starts at once, whatever that costs. One whose log has overflowed must wait. */
@@ -208,28 +210,29 @@ public final class CheckpointWriter {
   }
 
   private void writeCollected() {
-    // A discarded image must not share a file, and so a tombstone, with its recomputed successor.
-    List<SnapshotImage> images = new ArrayList<>();
-    for (SnapshotImage image : collected) {
-      if (pending.containsImage(image)) {
-        images.add(image);
+    // A discarded snapshot must not share a file, and so a tombstone, with its recomputed
+    // successor.
+    List<ReadableSnapshot> snapshots = new ArrayList<>();
+    for (ReadableSnapshot snapshot : collected) {
+      if (pending.containsSnapshot(snapshot)) {
+        snapshots.add(snapshot);
       } else {
-        environment.scheduler().execute(Scheduler.Lane.DISK, image::close, () -> {});
+        environment.scheduler().execute(Scheduler.Executor.DISK, snapshot::close, () -> {});
       }
     }
     collected.clear();
-    if (!images.isEmpty()) {
-      writeFile(images);
+    if (!snapshots.isEmpty()) {
+      writeFile(snapshots);
     }
   }
 
-  private void writeFile(List<SnapshotImage> images) {
+  private void writeFile(List<ReadableSnapshot> snapshots) {
     starter.startJob(
-        new WholeContent(images),
-        () -> images.stream().anyMatch(pending::containsImage),
+        new WholeContent(snapshots),
+        () -> snapshots.stream().anyMatch(pending::containsSnapshot),
         index -> {
           if (index != null) {
-            store.addFile(index, position -> pending.removeImage(images.get(position)));
+            store.addFile(index, position -> pending.removeSnapshot(snapshots.get(position)));
           }
         });
   }

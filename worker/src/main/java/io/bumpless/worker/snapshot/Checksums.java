@@ -1,6 +1,6 @@
 package io.bumpless.worker.snapshot;
 
-import static io.bumpless.worker.snapshot.SnapshotImage.BLOCK_BYTES;
+import static io.bumpless.worker.snapshot.ReadableSnapshot.BLOCK_BYTES;
 
 import java.util.zip.CRC32C;
 

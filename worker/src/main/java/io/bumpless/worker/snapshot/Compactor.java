@@ -7,8 +7,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Replaces a chain of deltas with a whole image, while further deltas follow. That image comes from
- * memory, so it also checks the words that no step has written against the digest of the chain.
+ * Replaces a chain of deltas with a whole snapshot, while further deltas follow. That snapshot
+ * comes from memory, so it also checks the words that no step has written against the digest of the
+ * chain.
  */
 final class Compactor {
   private final Environment environment;
@@ -34,30 +35,30 @@ final class Compactor {
   }
 
   /**
-   * Takes over {@code image}, which is stored as the delta {@code node}. It is written whole if
+   * Takes over {@code snapshot}, which is stored as the delta {@code node}. It is written whole if
    * {@code isRequired}, or if the chain has grown long and no other compaction retains memory.
    */
-  void offerImage(SnapshotNode node, SnapshotImage image, boolean isRequired) {
-    if (isRequired || (runningCount == 0 && isLong(node, image.getSizeBytes()))) {
+  void offerSnapshot(SnapshotNode node, ReadableSnapshot snapshot, boolean isRequired) {
+    if (isRequired || (runningCount == 0 && isLong(node, snapshot.getSizeBytes()))) {
       runningCount++;
       store.startCompaction(node);
       starter.startJob(
-          new WholeContent(List.of(image)),
+          new WholeContent(List.of(snapshot)),
           () -> !store.isRevoked(node),
           index -> finishCompaction(node, index));
     } else {
-      environment.scheduler().execute(Scheduler.Lane.DISK, image::close, () -> {});
+      environment.scheduler().execute(Scheduler.Executor.DISK, snapshot::close, () -> {});
     }
   }
 
   /** The limit is random, so that the replicas of a component compact at different times. */
-  private boolean isLong(SnapshotNode node, long imageBytes) {
-    List<DiskImage.Layer> layers = node.listLayers();
-    List<DiskImage.Layer> deltas = layers.subList(1, layers.size());
+  private boolean isLong(SnapshotNode node, long snapshotBytes) {
+    List<DiskSnapshot.Layer> layers = node.listLayers();
+    List<DiskSnapshot.Layer> deltas = layers.subList(1, layers.size());
     long deltaBytes = deltas.stream().mapToLong(layer -> layer.extent().sizeBytes()).sum();
     double fraction = environment.random().nextDouble(0.75, 1);
     return deltas.size() >= fraction * maxDeltaCount
-        || deltaBytes >= fraction * IncrementalPolicy.getMaxChainBytes(imageBytes);
+        || deltaBytes >= fraction * IncrementalPolicy.getMaxChainBytes(snapshotBytes);
   }
 
   private void finishCompaction(SnapshotNode node, CheckpointFile.@Nullable Index index) {

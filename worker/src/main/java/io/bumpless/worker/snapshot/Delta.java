@@ -5,13 +5,14 @@ import java.util.Arrays;
 /**
  * Describes a snapshot that is stored as its difference from an earlier one, its parent.
  *
- * <p>An image consists of sections: its header, and then each table. A section keeps its bytes when
- * an earlier one changes its size. The stored data is a sequence of pages of one block each, and a
- * page is a sequence of patches in ascending order. A patch starts with a big-endian word, which
- * has its offset in the image in the upper 48 bits and its length in the others. Zeros fill a page.
+ * <p>A snapshot consists of sections: its header, and then each table. A section keeps its bytes
+ * when an earlier one changes its size. The stored data is a sequence of pages of one block each,
+ * and a page is a sequence of patches in ascending order. A patch starts with a big-endian word,
+ * which has its offset in the snapshot in the upper 48 bits and its length in the others. Zeros
+ * fill a page.
  *
- * @param digest that of the whole image
- * @param pageOffsets the offset in the image of the first patch of each page
+ * @param digest that of the whole snapshot
+ * @param pageOffsets the offset in the snapshot of the first patch of each page
  */
 public record Delta(
     long parentTick,
@@ -23,11 +24,11 @@ public record Delta(
   static final int PATCH_HEADER_BYTES = Long.BYTES;
   private static final int LENGTH_BITS = 16;
 
-  long getImageBytes() {
+  long getSnapshotBytes() {
     return Arrays.stream(sectionSizes).sum();
   }
 
-  /** Returns the offset of each section in an image, and then the size of that image. */
+  /** Returns the offset of each section in a snapshot, and then the size of that snapshot. */
   static long[] computeOffsets(long[] sectionSizes) {
     long[] offsets = new long[sectionSizes.length + 1];
     for (int section = 0; section < sectionSizes.length; section++) {

@@ -1,6 +1,6 @@
 package io.bumpless.worker.snapshot;
 
-import static io.bumpless.worker.snapshot.SnapshotImage.BLOCK_BYTES;
+import static io.bumpless.worker.snapshot.ReadableSnapshot.BLOCK_BYTES;
 
 import io.bumpless.engine.WriteLog;
 import io.bumpless.engine.state.TableDiff;
@@ -12,13 +12,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a snapshot as a {@link Delta}, and derives its digest from that of its parent. It leaves
- * the image open, so that a compaction can follow.
+ * the snapshot open, so that a compaction can follow.
  */
 final class DeltaContent implements FileJob.Content {
-  /** Each word costs about as much time as this many bytes of a whole image. */
+  /** Each word costs about as much time as this many bytes of a whole snapshot. */
   private static final int SCATTERED_COST_FACTOR = 16;
 
-  private final LiveImage image;
+  private final LiveSnapshot snapshot;
   private final WriteLog log;
   private final CheckpointFile.Extent parent;
   private final long[] parentSectionSizes;
@@ -36,21 +36,23 @@ final class DeltaContent implements FileJob.Content {
   private @Nullable TableDiff diff;
 
   /**
-   * @param log the writes from {@code parent} to {@code image}
-   * @param parentChecksums those of the blocks of the parent's image; empty if they are unknown
+   * @param log the writes from {@code parent} to {@code snapshot}
+   * @param parentChecksums those of the blocks of the parent's snapshot; empty if they are unknown
    */
-  DeltaContent(LiveImage image, WriteLog log, CheckpointFile.Extent parent, int[] parentChecksums) {
-    this.image = image;
+  DeltaContent(
+      LiveSnapshot snapshot, WriteLog log, CheckpointFile.Extent parent, int[] parentChecksums) {
+    this.snapshot = snapshot;
     this.log = log;
     this.parent = parent;
-    parentSectionSizes = prependHeaderSize(log.getTableSizes(), parent.getImageBytes());
-    sectionSizes = prependHeaderSize(image.getSnapshot().getTableSizes(), image.getSizeBytes());
+    parentSectionSizes = prependHeaderSize(log.getTableSizes(), parent.getSnapshotBytes());
+    sectionSizes =
+        prependHeaderSize(snapshot.getSnapshot().getTableSizes(), snapshot.getSizeBytes());
     sectionOffsets = Delta.computeOffsets(sectionSizes);
-    checksums = new BlockChecksums(parentChecksums, image.getSizeBytes());
+    checksums = new BlockChecksums(parentChecksums, snapshot.getSizeBytes());
     nextRecomputedBlock = Math.min(parentChecksums.length, findFirstShiftedBlock());
   }
 
-  /** Returns the checksum of each block of the image, once the delta is written. */
+  /** Returns the checksum of each block of the snapshot, once the delta is written. */
   int[] getChecksums() {
     return checksums.getValues();
   }
@@ -58,8 +60,8 @@ final class DeltaContent implements FileJob.Content {
   @Override
   public boolean writeSlice(CheckpointFile.Writer file) throws IOException {
     if (section == 0) {
-      file.startImage(image.getStreamId(), image.getTick());
-      byte[] header = image.getSnapshot().getHeader();
+      file.startSnapshot(snapshot.getStreamId(), snapshot.getTick());
+      byte[] header = snapshot.getSnapshot().getHeader();
       pages.addPatch(0, header, 0, header.length);
       startNextTable();
     }
@@ -81,7 +83,7 @@ final class DeltaContent implements FileJob.Content {
         new Delta(
             parent.tick(),
             parent.computeDigest(),
-            ImageDigest.computeValue(checksums.getValues()),
+            SnapshotDigest.computeValue(checksums.getValues()),
             parentSectionSizes,
             sectionSizes,
             pageOffsets));
@@ -108,7 +110,9 @@ final class DeltaContent implements FileJob.Content {
   private void startNextTable() {
     section++;
     diff =
-        section < sectionSizes.length ? log.compareTable(section - 1, image.getSnapshot()) : null;
+        section < sectionSizes.length
+            ? log.compareTable(section - 1, snapshot.getSnapshot())
+            : null;
   }
 
   private void addChange(
@@ -124,8 +128,8 @@ final class DeltaContent implements FileJob.Content {
     byte[] block = ChunkArrays.acquireArray(BLOCK_BYTES);
     for (int blockIndex = firstBlock; blockIndex < endBlock; blockIndex++) {
       long offset = (long) blockIndex * BLOCK_BYTES;
-      int length = (int) Math.min(BLOCK_BYTES, image.getSizeBytes() - offset);
-      image.read(offset, block, 0, length);
+      int length = (int) Math.min(BLOCK_BYTES, snapshot.getSizeBytes() - offset);
+      snapshot.read(offset, block, 0, length);
       checksums.setBlock(blockIndex, block, length);
     }
     ChunkArrays.releaseArray(block);
@@ -141,8 +145,8 @@ final class DeltaContent implements FileJob.Content {
     return (int) ((sectionOffsets[resized] + keptBytes) / BLOCK_BYTES);
   }
 
-  private static long[] prependHeaderSize(long[] tableSizes, long imageBytes) {
-    long headerBytes = imageBytes - LongStream.of(tableSizes).sum();
+  private static long[] prependHeaderSize(long[] tableSizes, long snapshotBytes) {
+    long headerBytes = snapshotBytes - LongStream.of(tableSizes).sum();
     return LongStream.concat(LongStream.of(headerBytes), LongStream.of(tableSizes)).toArray();
   }
 }

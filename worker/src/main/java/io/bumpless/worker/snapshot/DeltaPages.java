@@ -45,7 +45,7 @@ final class DeltaPages {
   }
 
   private static ByteBuffer acquirePage() {
-    return ByteBuffer.wrap(ChunkArrays.acquireArray(SnapshotImage.BLOCK_BYTES));
+    return ByteBuffer.wrap(ChunkArrays.acquireArray(ReadableSnapshot.BLOCK_BYTES));
   }
 
   private static void writePage(ByteBuffer page, CheckpointFile.Writer file) throws IOException {

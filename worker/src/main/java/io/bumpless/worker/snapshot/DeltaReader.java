@@ -17,7 +17,7 @@ final class DeltaReader {
   private int patchPosition;
   private long previousEndOffset;
 
-  DeltaReader(SnapshotImage storedPages, Delta delta) {
+  DeltaReader(ReadableSnapshot storedPages, Delta delta) {
     pages = new BlockReader(storedPages);
     pageOffsets = delta.pageOffsets();
     sectionOffsets = Delta.computeOffsets(delta.sectionSizes());
@@ -37,7 +37,7 @@ final class DeltaReader {
     seekPage(startOffset);
     previousEndOffset = endOffset;
     while (true) {
-      ByteBuffer page = pages.readBlock((long) pageIndex * SnapshotImage.BLOCK_BYTES);
+      ByteBuffer page = pages.readBlock((long) pageIndex * ReadableSnapshot.BLOCK_BYTES);
       if (page == null) {
         return false;
       }

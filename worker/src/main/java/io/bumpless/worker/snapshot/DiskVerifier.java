@@ -8,7 +8,7 @@ import java.util.Queue;
 import java.util.function.BooleanSupplier;
 
 /**
- * Reads back the images and deltas that a worker finds at its start, so that a corrupt one never
+ * Reads back the snapshots and deltas that a worker finds at its start, so that a corrupt one never
  * counts as a copy.
  */
 final class DiskVerifier {
@@ -16,55 +16,55 @@ final class DiskVerifier {
 
   private final CheckpointStore store;
   private final Pacer pacer;
-  private final Queue<CheckpointFile.Image> images;
+  private final Queue<CheckpointFile.Snapshot> snapshots;
   private final Scheduler scheduler;
   private final BooleanSupplier isDiskBusy;
   private final Runnable onCompletion;
-  private final byte[] buffer = new byte[16 * SnapshotImage.BLOCK_BYTES];
+  private final byte[] buffer = new byte[16 * ReadableSnapshot.BLOCK_BYTES];
 
   DiskVerifier(
       CheckpointStore store,
       Scheduler scheduler,
       Pacer pacer,
       BooleanSupplier isDiskBusy,
-      List<CheckpointFile.Image> images,
+      List<CheckpointFile.Snapshot> snapshots,
       Runnable onCompletion) {
     this.store = store;
     this.scheduler = scheduler;
     this.pacer = pacer;
     this.isDiskBusy = isDiskBusy;
-    this.images = new ArrayDeque<>(images);
+    this.snapshots = new ArrayDeque<>(snapshots);
     this.onCompletion = onCompletion;
   }
 
-  /** Continues at {@code offset} of the first remaining image. */
+  /** Continues at {@code offset} of the first remaining snapshot. */
   void verifyFrom(long offset) {
-    CheckpointFile.Image image = images.peek();
-    if (image == null) {
+    CheckpointFile.Snapshot snapshot = snapshots.peek();
+    if (snapshot == null) {
       onCompletion.run();
       return;
     }
-    if (isDiskBusy.getAsBoolean() && image.getSizeBytes() > buffer.length) {
+    if (isDiskBusy.getAsBoolean() && snapshot.getSizeBytes() > buffer.length) {
       scheduler.schedule(RETRY_INTERVAL_NS, () -> verifyFrom(offset));
       return;
     }
-    boolean isLastSlice = offset + buffer.length >= image.getSizeBytes();
+    boolean isLastSlice = offset + buffer.length >= snapshot.getSizeBytes();
     pacer.submit(
-        Scheduler.Lane.DISK,
+        Scheduler.Executor.DISK,
         () -> {
-          int length = (int) Math.min(buffer.length, image.getSizeBytes() - offset);
-          boolean isIntact = image.read(offset, buffer, 0, length);
-          image.close();
+          int length = (int) Math.min(buffer.length, snapshot.getSizeBytes() - offset);
+          boolean isIntact = snapshot.read(offset, buffer, 0, length);
+          snapshot.close();
           return isIntact;
         },
         isIntact -> {
           if (!isIntact) {
-            store.revokeUnreadable(image);
+            store.revokeUnreadable(snapshot);
           }
           if (isIntact && !isLastSlice) {
             verifyFrom(offset + buffer.length);
           } else {
-            images.remove();
+            snapshots.remove();
             verifyFrom(0);
           }
         });

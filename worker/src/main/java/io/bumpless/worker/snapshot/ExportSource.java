@@ -2,14 +2,14 @@ package io.bumpless.worker.snapshot;
 
 import io.bumpless.protocol.SavedStateId;
 
-/** Supplies the images of exports. */
+/** Supplies the snapshots of exports. */
 public interface ExportSource {
   /** Receives the progress of one copy, on the event loop. */
   interface Listener {
     /** The copy holds the state after {@code tick}. */
     void handleOpened(long tick, long sizeBytes);
 
-    /** The image is in the store. */
+    /** The snapshot is in the store. */
     void handleCompletion(long crc32c);
 
     void handleFailure(String reason);

@@ -11,14 +11,16 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Writes one checkpoint file in slices, so that jobs and snapshot reads take turns on the lane. */
+/**
+ * Writes one checkpoint file in slices, so that jobs and snapshot reads take turns on the executor.
+ */
 final class FileJob {
   private static final Logger LOGGER = LoggerFactory.getLogger(FileJob.class);
 
   static final int SLICE_BLOCK_COUNT = 64;
-  static final int SLICE_BYTES = SLICE_BLOCK_COUNT * SnapshotImage.BLOCK_BYTES;
+  static final int SLICE_BYTES = SLICE_BLOCK_COUNT * ReadableSnapshot.BLOCK_BYTES;
 
-  /** What a job writes. It runs on {@link Scheduler.Lane#DISK}, and is closed at the end. */
+  /** What a job writes. It runs on {@link Scheduler.Executor#DISK}, and is closed at the end. */
   interface Content extends Closeable {
     /** Does about the work of copying {@link #SLICE_BYTES}. Returns true if nothing is left. */
     boolean writeSlice(CheckpointFile.Writer file) throws IOException;
@@ -59,16 +61,17 @@ final class FileJob {
     starter
         .pacer()
         .submit(
-            Scheduler.Lane.DISK,
+            Scheduler.Executor.DISK,
             () -> content.writeSlice(file),
             isFinished -> {
               if (isFinished) {
-                scheduler.submit(Scheduler.Lane.DISK, this::finishFile, onEnd);
+                scheduler.submit(Scheduler.Executor.DISK, this::finishFile, onEnd);
               } else if (isNeeded.getAsBoolean()) {
                 int writtenBytes = (int) (file.getSizeBytes() - startBytes);
                 starter.throttle().paceWrite(writtenBytes, this::submitSlice);
               } else {
-                scheduler.execute(Scheduler.Lane.DISK, this::discardFile, () -> onEnd.accept(null));
+                scheduler.execute(
+                    Scheduler.Executor.DISK, this::discardFile, () -> onEnd.accept(null));
               }
             });
   }
@@ -77,7 +80,7 @@ final class FileJob {
     content.close();
     CheckpointFile.Index index = file.finish();
     LOGGER.debug(
-        "Wrote {}: tick={} imageCount={} sizeBytes={} durationMs={}",
+        "Wrote {}: tick={} snapshotCount={} sizeBytes={} durationMs={}",
         index.name(),
         index.extents().getFirst().tick(),
         index.extents().size(),

@@ -15,23 +15,23 @@ public final class LayerResolver {
   private LayerResolver() {}
 
   /**
-   * Returns what the snapshot of the selector's first tick consists of, from its whole image on, or
-   * nothing if a part is missing.
+   * Returns what the snapshot of the selector's first tick consists of, from its whole snapshot on,
+   * or nothing if a part is missing.
    */
-  public static List<DiskImage.Layer> findLayers(
+  public static List<DiskSnapshot.Layer> findLayers(
       List<CheckpointFile.Index> files, TransferMessage.Selector selector) {
-    Map<Long, List<DiskImage.Layer>> layersByTick = new HashMap<>();
+    Map<Long, List<DiskSnapshot.Layer>> layersByTick = new HashMap<>();
     for (CheckpointFile.Index index : files) {
       for (CheckpointFile.Extent extent : index.extents()) {
         if (extent.streamId() == selector.streamId()) {
           layersByTick
               .computeIfAbsent(extent.tick(), _ -> new ArrayList<>(1))
-              .add(new DiskImage.Layer(index.name(), extent));
+              .add(new DiskSnapshot.Layer(index.name(), extent));
         }
       }
     }
-    Deque<DiskImage.Layer> chain = new ArrayDeque<>();
-    DiskImage.Layer layer = selectLayer(layersByTick, selector.minTick(), selector.digest());
+    Deque<DiskSnapshot.Layer> chain = new ArrayDeque<>();
+    DiskSnapshot.Layer layer = selectLayer(layersByTick, selector.minTick(), selector.digest());
     while (layer != null) {
       chain.addFirst(layer);
       Delta delta = layer.extent().delta();
@@ -43,9 +43,9 @@ public final class LayerResolver {
     return List.of();
   }
 
-  /** Prefers a whole image. A null {@code digest} stands for any. */
-  private static DiskImage.@Nullable Layer selectLayer(
-      Map<Long, List<DiskImage.Layer>> layersByTick, long tick, @Nullable Integer digest) {
+  /** Prefers a whole snapshot. A null {@code digest} stands for any. */
+  private static DiskSnapshot.@Nullable Layer selectLayer(
+      Map<Long, List<DiskSnapshot.Layer>> layersByTick, long tick, @Nullable Integer digest) {
     return layersByTick.getOrDefault(tick, List.of()).stream()
         .filter(layer -> digest == null || digest == layer.extent().computeDigest())
         .min(Comparator.comparing(layer -> layer.extent().delta() != null))

@@ -26,10 +26,10 @@ public final class SavedStateStore {
     this.writer = writer;
   }
 
-  public void setAssignedStates(List<WorkerAssignment.StoredImage> states) {
+  public void setAssignedStates(List<WorkerAssignment.SavedStatePlan> states) {
     assignedIds = new HashSet<>();
     unconfirmedIdsByComponent = new TreeMap<>();
-    for (WorkerAssignment.StoredImage state : states) {
+    for (WorkerAssignment.SavedStatePlan state : states) {
       SavedStateId id = SavedStateId.ofSelector(state.selector());
       assignedIds.add(id);
       if (id.isRestorePoint() && state.selector().digest() == null) {
@@ -46,7 +46,7 @@ public final class SavedStateStore {
    */
   public void saveIfAssigned(SavedStateId id, State state) {
     if (isAssigned(id) && isMissing(id)) {
-      writer.write(new LiveImage(id.streamId(), id.tick(), state.openSnapshot()));
+      writer.write(new LiveSnapshot(id.streamId(), id.tick(), state.openSnapshot()));
     }
   }
 
@@ -69,7 +69,7 @@ public final class SavedStateStore {
   public void revokeVotes(int componentStreamId, LongPredicate affectedEpochs) {
     for (SavedStateId id : getUnconfirmedIds(componentStreamId)) {
       if (affectedEpochs.test(id.tick())) {
-        writer.discardPendingImages(id.streamId());
+        writer.discardPendingSnapshots(id.streamId());
         store.revokeRange(id.streamId(), id.tick(), id.tick() + 1);
       }
     }

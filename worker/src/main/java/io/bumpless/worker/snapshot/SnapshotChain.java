@@ -19,7 +19,7 @@ final class SnapshotChain {
   record Context(
       Environment environment,
       CheckpointStore store,
-      PendingImages pending,
+      PendingSnapshots pending,
       FileJob.Starter starter,
       Compactor compactor) {}
 
@@ -27,9 +27,9 @@ final class SnapshotChain {
    * A snapshot that waits for its predecessor.
    *
    * @param log the writes since that one, or null if they are unknown
-   * @param isArchived whether the archive needs a whole image of it
+   * @param isArchived whether the archive needs a whole snapshot of it
    */
-  private record Entry(LiveImage image, @Nullable WriteLog log, boolean isArchived) {}
+  private record Entry(LiveSnapshot snapshot, @Nullable WriteLog log, boolean isArchived) {}
 
   /** The newest stored snapshot, and the checksums of its blocks, which are empty if unknown. */
   private record Head(SnapshotNode node, int[] checksums) {}
@@ -62,12 +62,12 @@ final class SnapshotChain {
 
   /** Takes a snapshot of the state, which is that after {@code tick}. */
   void addSnapshot(long tick, boolean isArchived) {
-    LiveImage image =
-        new LiveImage(streamId, tick, state.openSnapshot(SnapshotPolicy.OVERWRITE_LOG));
+    LiveSnapshot snapshot =
+        new LiveSnapshot(streamId, tick, state.openSnapshot(SnapshotPolicy.OVERWRITE_LOG));
     WriteLog log = state.endWriteLog();
     state.startWriteLog(IncrementalPolicy.getMaxLogBytes(state.getSizeBytes()));
-    context.pending().addImage(image);
-    entries.add(new Entry(image, log, isArchived));
+    context.pending().addSnapshot(snapshot);
+    entries.add(new Entry(snapshot, log, isArchived));
     if (entries.size() == 1) {
       writeNextEntry();
     }
@@ -91,34 +91,34 @@ final class SnapshotChain {
     } else if (entry.log() != null && head != null && isIntact(head.node())) {
       writeDelta(entry, entry.log(), head);
     } else {
-      writeWholeImage(entry);
+      writeWholeSnapshot(entry);
     }
   }
 
   private void writeDelta(Entry entry, WriteLog log, Head parent) {
     DeltaContent content =
-        new DeltaContent(entry.image(), log, parent.node().layer.extent(), parent.checksums());
+        new DeltaContent(entry.snapshot(), log, parent.node().layer.extent(), parent.checksums());
     context
         .starter()
         .startJob(
             content,
-            () -> context.pending().containsImage(entry.image()),
+            () -> context.pending().containsSnapshot(entry.snapshot()),
             index -> {
               SnapshotNode node =
                   storeSnapshot(entry, index, parent.node(), content.getChecksums());
               if (node == null) {
-                closeOnDiskLane(entry.image()::close);
+                closeOnDiskExecutor(entry.snapshot()::close);
               } else {
                 context.environment().pathCounter().countPath(SnapshotPath.DELTA_WRITTEN);
-                context.compactor().offerImage(node, entry.image(), entry.isArchived());
+                context.compactor().offerSnapshot(node, entry.snapshot(), entry.isArchived());
               }
               writeNextEntry();
             });
   }
 
-  private void writeWholeImage(Entry entry) {
+  private void writeWholeSnapshot(Entry entry) {
     if (entry.log() != null) {
-      closeOnDiskLane(entry.log()::close);
+      closeOnDiskExecutor(entry.log()::close);
     } else if (head != null) {
       context.environment().pathCounter().countPath(SnapshotPath.WRITE_LOG_OVERFLOWED);
     }
@@ -126,8 +126,8 @@ final class SnapshotChain {
     context
         .starter()
         .startJob(
-            new WholeContent(List.of(entry.image())),
-            () -> context.pending().containsImage(entry.image()),
+            new WholeContent(List.of(entry.snapshot())),
+            () -> context.pending().containsSnapshot(entry.snapshot()),
             index -> {
               int[] checksums =
                   index == null ? new int[0] : index.extents().getFirst().blockChecksums();
@@ -144,7 +144,7 @@ final class SnapshotChain {
       int[] checksums) {
     entries.remove();
     boolean isValid =
-        context.pending().removeImage(entry.image()) && (parent == null || isIntact(parent));
+        context.pending().removeSnapshot(entry.snapshot()) && (parent == null || isIntact(parent));
     SnapshotNode node = index == null ? null : context.store().addSnapshot(index, parent, isValid);
     setHead(node == null ? null : new Head(node, checksums));
     return node;
@@ -155,13 +155,13 @@ final class SnapshotChain {
       context.store().retainSnapshot(newHead.node());
     }
     if (head != null) {
-      context.store().releaseSnapshot(head.node());
+      context.store().releaseSnapshotNode(head.node());
     }
     head = newHead;
   }
 
-  private void closeOnDiskLane(Scheduler.Task close) {
-    context.environment().scheduler().execute(Scheduler.Lane.DISK, close, () -> {});
+  private void closeOnDiskExecutor(Scheduler.Task close) {
+    context.environment().scheduler().execute(Scheduler.Executor.DISK, close, () -> {});
   }
 
   private static boolean isIntact(SnapshotNode node) {

@@ -52,7 +52,7 @@ final class SnapshotFiles {
     Storage storage = environment.storage();
     storage.list(CheckpointFile.PARTIAL_PREFIX).forEach(this::deleteFile);
     tombstoneNames.addAll(storage.list(TOMBSTONE_PREFIX));
-    List<DiskImage.Layer> layers = new ArrayList<>();
+    List<DiskSnapshot.Layer> layers = new ArrayList<>();
     for (String name : storage.list(CheckpointFile.NAME_PREFIX)) {
       CheckpointFile.Index index = CheckpointFile.readIndex(storage, name);
       if (index == null) {
@@ -83,7 +83,7 @@ final class SnapshotFiles {
     }
   }
 
-  /** Makes the whole image in {@code index} the content of the delta {@code node}. */
+  /** Makes the whole snapshot in {@code index} the content of the delta {@code node}. */
   void replaceDelta(SnapshotNode node, CheckpointFile.Index index) {
     releaseFile(node.layer.fileName());
     releaseNode(requireNonNull(node.parent));
@@ -92,18 +92,18 @@ final class SnapshotFiles {
     node.isCorrupt = false;
   }
 
-  boolean isRevoked(DiskImage.Layer layer) {
+  boolean isRevoked(DiskSnapshot.Layer layer) {
     return !tombstoneNames.isEmpty() && tombstoneNames.contains(getTombstoneName(layer));
   }
 
-  void writeTombstone(DiskImage.Layer layer) {
+  void writeTombstone(DiskSnapshot.Layer layer) {
     String name = getTombstoneName(layer);
     tombstoneNames.add(name);
     createEmptyFile(name);
   }
 
   void createEmptyFile(String name) {
-    runOnDiskLane(
+    runOnDiskExecutor(
         () -> {
           try (StorageFile file = environment.storage().open(name, Storage.AccessPattern.RANDOM)) {
             file.sync();
@@ -112,24 +112,24 @@ final class SnapshotFiles {
   }
 
   void deleteFile(String name) {
-    runOnDiskLane(() -> environment.storage().delete(name));
+    runOnDiskExecutor(() -> environment.storage().delete(name));
   }
 
-  void runOnDiskLane(Scheduler.Task task) {
-    environment.scheduler().execute(Scheduler.Lane.DISK, task, () -> {});
+  void runOnDiskExecutor(Scheduler.Task task) {
+    environment.scheduler().execute(Scheduler.Executor.DISK, task, () -> {});
   }
 
   /**
    * Drops a delta without its parent. Of snapshots with equal content, it keeps one that is not
-   * revoked, and then a whole image.
+   * revoked, and then a whole snapshot.
    */
-  private Collection<SnapshotNode> linkLayers(List<DiskImage.Layer> layers) {
+  private Collection<SnapshotNode> linkLayers(List<DiskSnapshot.Layer> layers) {
     layers.sort(
-        Comparator.<DiskImage.Layer>comparingLong(layer -> layer.extent().tick())
+        Comparator.<DiskSnapshot.Layer>comparingLong(layer -> layer.extent().tick())
             .thenComparing(this::isRevoked)
             .thenComparing(layer -> layer.extent().delta() != null));
     Map<Identity, SnapshotNode> nodes = new LinkedHashMap<>();
-    for (DiskImage.Layer layer : layers) {
+    for (DiskSnapshot.Layer layer : layers) {
       CheckpointFile.Extent extent = layer.extent();
       Identity identity = new Identity(extent.streamId(), extent.tick(), extent.computeDigest());
       Delta delta = extent.delta();
@@ -148,15 +148,15 @@ final class SnapshotFiles {
   }
 
   /** Counts a reference to the file for each of the returned layers. */
-  private List<DiskImage.Layer> registerFile(CheckpointFile.Index index) {
-    runOnDiskLane(() -> archive.addLiveFile(index));
+  private List<DiskSnapshot.Layer> registerFile(CheckpointFile.Index index) {
+    runOnDiskExecutor(() -> archive.addLiveFile(index));
     nodeCountsByFile.put(index.name(), index.extents().size());
     return index.extents().stream()
-        .map(extent -> new DiskImage.Layer(index.name(), extent))
+        .map(extent -> new DiskSnapshot.Layer(index.name(), extent))
         .toList();
   }
 
-  private SnapshotNode createNode(DiskImage.Layer layer, @Nullable SnapshotNode parent) {
+  private SnapshotNode createNode(DiskSnapshot.Layer layer, @Nullable SnapshotNode parent) {
     if (parent != null) {
       retainNode(parent);
     }
@@ -170,14 +170,14 @@ final class SnapshotFiles {
       nodeCountsByFile.remove(name);
       String prefix = TOMBSTONE_PREFIX + name + "-";
       Set<String> obsoleteNames = tombstoneNames.subSet(prefix, prefix + Character.MAX_VALUE);
-      boolean hasRevokedImage = !obsoleteNames.isEmpty();
-      runOnDiskLane(() -> archive.releaseFile(name, hasRevokedImage));
+      boolean hasRevokedSnapshot = !obsoleteNames.isEmpty();
+      runOnDiskExecutor(() -> archive.releaseFile(name, hasRevokedSnapshot));
       obsoleteNames.forEach(this::deleteFile);
       obsoleteNames.clear();
     }
   }
 
-  private static String getTombstoneName(DiskImage.Layer layer) {
+  private static String getTombstoneName(DiskSnapshot.Layer layer) {
     CheckpointFile.Extent extent = layer.extent();
     return TOMBSTONE_PREFIX + layer.fileName() + "-" + extent.streamId() + "-" + extent.tick();
   }

@@ -13,7 +13,7 @@ final class SnapshotNode {
   final int digest;
 
   /** A compaction replaces this, and removes the parent. */
-  DiskImage.Layer layer;
+  DiskSnapshot.Layer layer;
 
   /** Null unless the layer is a delta. */
   @Nullable SnapshotNode parent;
@@ -26,7 +26,7 @@ final class SnapshotNode {
   /** Whether a read of the layer has failed. */
   boolean isCorrupt;
 
-  SnapshotNode(DiskImage.Layer layer, @Nullable SnapshotNode parent) {
+  SnapshotNode(DiskSnapshot.Layer layer, @Nullable SnapshotNode parent) {
     this.layer = layer;
     this.parent = parent;
     digest = layer.extent().computeDigest();
@@ -40,9 +40,9 @@ final class SnapshotNode {
     return layer.extent().tick();
   }
 
-  /** Returns the whole image that this snapshot builds on, and then each delta up to its own. */
-  List<DiskImage.Layer> listLayers() {
-    List<DiskImage.Layer> layers = new ArrayList<>(1);
+  /** Returns the whole snapshot that this one builds on, and then each delta up to its own. */
+  List<DiskSnapshot.Layer> listLayers() {
+    List<DiskSnapshot.Layer> layers = new ArrayList<>(1);
     for (SnapshotNode node = this; node != null; node = node.parent) {
       layers.add(node.layer);
     }

@@ -43,7 +43,7 @@ final class StateExporter {
     long sizeBytes;
     long crc32c;
     long lastRequestNs;
-    @Nullable SnapshotImage file;
+    @Nullable ReadableSnapshot file;
     @Nullable String failure;
 
     /** The newest request that waits for the tick and the size. */
@@ -55,16 +55,16 @@ final class StateExporter {
     }
 
     @Override
-    public void handleOpened(long tick, long imageBytes) {
+    public void handleOpened(long tick, long snapshotBytes) {
       stateTick = tick;
-      sizeBytes = imageBytes;
+      sizeBytes = snapshotBytes;
       answerIfOpened();
     }
 
     @Override
-    public void handleCompletion(long imageCrc32c) {
-      crc32c = imageCrc32c;
-      file = store.findImage(SavedStateId.ofExport(id).createSelector(null));
+    public void handleCompletion(long snapshotCrc32c) {
+      crc32c = snapshotCrc32c;
+      file = store.findSnapshot(SavedStateId.ofExport(id).createSelector(null));
     }
 
     @Override
@@ -134,13 +134,13 @@ final class StateExporter {
 
   void readExport(long exportId, long offset, Consumer<StateResult> onResult) {
     Export export = renewExport(exportId);
-    SnapshotImage file = export == null ? null : export.file;
+    ReadableSnapshot file = export == null ? null : export.file;
     if (export == null) {
       onResult.accept(refuseUnknownExport(exportId));
     } else if (file == null) {
       onResult.accept(new StateResult.Refused("export " + exportId + " is not ready"));
     } else {
-      pacer.submit(Scheduler.Lane.DISK, () -> readPart(file, offset), onResult);
+      pacer.submit(Scheduler.Executor.DISK, () -> readPart(file, offset), onResult);
     }
   }
 
@@ -150,7 +150,7 @@ final class StateExporter {
 
       store.deleteSavedState(SavedStateId.ofExport(exportId));
       if (export.file != null) {
-        environment.scheduler().execute(Scheduler.Lane.DISK, export.file::close, () -> {});
+        environment.scheduler().execute(Scheduler.Executor.DISK, export.file::close, () -> {});
       }
     }
     return new StateResult.Completed(new byte[0]);
@@ -177,11 +177,11 @@ final class StateExporter {
     return export;
   }
 
-  static StateResult readPart(SnapshotImage file, long offset) throws IOException {
+  static StateResult readPart(ReadableSnapshot file, long offset) throws IOException {
     byte[] part = new byte[Math.clamp(file.getSizeBytes() - offset, 0, StateOperation.PART_BYTES)];
     return part.length == 0 || file.read(offset, part, 0, part.length)
         ? new StateResult.Completed(part)
-        : new StateResult.Refused("the image is corrupt on disk at offset=" + offset);
+        : new StateResult.Refused("the snapshot is corrupt on disk at offset=" + offset);
   }
 
   private static StateResult refuseUnknownExport(long exportId) {

@@ -17,7 +17,7 @@ import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
-/** Writes uploaded state images to disk. One enters the store only if its checksum matches. */
+/** Writes uploaded snapshots to disk. One enters the store only if its checksum matches. */
 final class StateImporter {
   private static final StateResult WRITTEN = new StateResult.Completed(new byte[0]);
 
@@ -42,7 +42,7 @@ final class StateImporter {
     } else if (savedStates.isAssigned(part.id())) {
       Upload upload = uploads.computeIfAbsent(part.id(), _ -> new Upload(environment));
       pacer.submit(
-          Scheduler.Lane.DISK,
+          Scheduler.Executor.DISK,
           () -> upload.writePart(part),
           result -> {
             CheckpointFile.Index index = upload.index;
@@ -60,17 +60,18 @@ final class StateImporter {
       if (!savedStates.isAssigned(id)) {
         environment
             .scheduler()
-            .execute(Scheduler.Lane.DISK, requireNonNull(uploads.remove(id))::deleteFile, () -> {});
+            .execute(
+                Scheduler.Executor.DISK, requireNonNull(uploads.remove(id))::deleteFile, () -> {});
       }
     }
   }
 
-  /** Confined to the disk lane, except for {@link #index}. */
+  /** Confined to the disk executor, except for {@link #index}. */
   private static final class Upload {
     private final Storage storage;
     private final CheckpointFile.Writer file;
     private final CRC32C checksum = new CRC32C();
-    private @Nullable ImageSequenceWriter images;
+    private @Nullable SnapshotSequenceWriter snapshots;
     private long writtenBytes;
     private StateResult result = WRITTEN;
 
@@ -90,9 +91,9 @@ final class StateImporter {
       }
       if (part.offset() == writtenBytes) {
         if (writtenBytes == 0) {
-          images = new ImageSequenceWriter(file, part.id(), part.imageSizes());
+          snapshots = new SnapshotSequenceWriter(file, part.id(), part.snapshotSizes());
         }
-        boolean isComplete = requireNonNull(images).appendBytes(part.bytes());
+        boolean isComplete = requireNonNull(snapshots).appendBytes(part.bytes());
         checksum.update(part.bytes());
         writtenBytes += part.bytes().length;
         if (isComplete) {
@@ -117,7 +118,7 @@ final class StateImporter {
         file.discard();
         result =
             new StateResult.Refused(
-                "the uploaded image has crc32c=%d; expected %d"
+                "the uploaded snapshot has crc32c=%d; expected %d"
                     .formatted(checksum.getValue(), expectedCrc32c));
       }
     }

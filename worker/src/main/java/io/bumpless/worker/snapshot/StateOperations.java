@@ -56,13 +56,13 @@ public final class StateOperations {
           environment
               .scheduler()
               .submit(
-                  Scheduler.Lane.DISK,
+                  Scheduler.Executor.DISK,
                   () -> new StateResult.Found(store.getArchive().findSnapshots(query)),
                   onResult);
       case StateOperation.ReadSnapshot read ->
           environment
               .scheduler()
-              .submit(Scheduler.Lane.DISK, () -> store.getArchive().readPart(read), onResult);
+              .submit(Scheduler.Executor.DISK, () -> store.getArchive().readPart(read), onResult);
       case StateOperation.WriteImport part -> importer.writeImport(part, onResult);
     }
   }

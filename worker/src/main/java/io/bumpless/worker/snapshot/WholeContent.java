@@ -5,48 +5,48 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 
-/** Writes whole images one after another, and closes each. */
+/** Writes whole snapshots one after another, and closes each. */
 final class WholeContent implements FileJob.Content {
   /** Fits the processor's cache. */
-  private static final int BUFFER_BYTES = 4 * SnapshotImage.BLOCK_BYTES;
+  private static final int BUFFER_BYTES = 4 * ReadableSnapshot.BLOCK_BYTES;
 
-  private final Deque<SnapshotImage> images;
+  private final Deque<ReadableSnapshot> snapshots;
   private byte[] buffer = new byte[0];
   private long offset;
 
-  WholeContent(List<SnapshotImage> images) {
-    this.images = new ArrayDeque<>(images);
+  WholeContent(List<ReadableSnapshot> snapshots) {
+    this.snapshots = new ArrayDeque<>(snapshots);
   }
 
   @Override
   public boolean writeSlice(CheckpointFile.Writer file) throws IOException {
-    for (int writtenBytes = 0; writtenBytes < FileJob.SLICE_BYTES && !images.isEmpty(); ) {
-      SnapshotImage image = images.getFirst();
+    for (int writtenBytes = 0; writtenBytes < FileJob.SLICE_BYTES && !snapshots.isEmpty(); ) {
+      ReadableSnapshot snapshot = snapshots.getFirst();
       if (offset == 0) {
-        file.startImage(image.getStreamId(), image.getTick());
+        file.startSnapshot(snapshot.getStreamId(), snapshot.getTick());
       }
-      int length = (int) Math.min(BUFFER_BYTES, image.getSizeBytes() - offset);
+      int length = (int) Math.min(BUFFER_BYTES, snapshot.getSizeBytes() - offset);
       if (buffer.length < length) {
         buffer = new byte[length];
       }
-      image.read(offset, buffer, 0, length);
+      snapshot.read(offset, buffer, 0, length);
       file.writeBlocks(buffer, 0, length);
       writtenBytes += length;
       offset += length;
-      image.release(offset);
-      if (offset == image.getSizeBytes()) {
-        images.removeFirst().close();
+      snapshot.release(offset);
+      if (offset == snapshot.getSizeBytes()) {
+        snapshots.removeFirst().close();
         offset = 0;
       }
     }
-    return images.isEmpty();
+    return snapshots.isEmpty();
   }
 
-  /** An open image retains the memory of a state that its replica has discarded. */
+  /** An open snapshot retains the memory of a state that its replica has discarded. */
   @Override
   public void close() throws IOException {
-    while (!images.isEmpty()) {
-      images.removeFirst().close();
+    while (!snapshots.isEmpty()) {
+      snapshots.removeFirst().close();
     }
   }
 }

@@ -16,7 +16,7 @@ final class ArchiveQuery implements Exchange {
 
   private static final int CHECKS_PER_REQUEST = 3;
 
-  private final ImageClient client;
+  private final SnapshotClient client;
   private final TransferMessage.ListArchive request;
   private final Consumer<Map<String, TransferMessage.ArchivePage>> onResult;
   private final Set<String> silentWorkers;
@@ -24,9 +24,9 @@ final class ArchiveQuery implements Exchange {
   private int checkCount;
 
   ArchiveQuery(
-      ImageClient client,
+      SnapshotClient client,
       Collection<String> workers,
-      TransferMessage.@Nullable Image cursor,
+      TransferMessage.@Nullable Snapshot cursor,
       Consumer<Map<String, TransferMessage.ArchivePage>> onResult) {
     this.client = client;
     this.onResult = onResult;

@@ -43,16 +43,16 @@ public final class ArchiveRepair {
   /** An empty file that records that no source is pending. */
   private static final String MARKER_NAME = "archive-copied";
 
-  private static final int MAX_FILE_IMAGE_COUNT = 128;
+  private static final int MAX_FILE_SNAPSHOT_COUNT = 128;
 
-  /** Only a single image makes a file larger. */
+  /** Only a single snapshot makes a file larger. */
   private static final long MAX_FILE_BYTES = 64 << 20;
 
   private final Environment environment;
   private final List<String> workers;
   private final CheckpointStore store;
   private final CheckpointArchive archive;
-  private final ImageClient client;
+  private final SnapshotClient client;
   private final WriteThrottle throttle;
   private final Set<String> pendingSources = new TreeSet<>();
 
@@ -67,8 +67,8 @@ public final class ArchiveRepair {
   /** The workers, including this one, that have answered every request of the current pass. */
   private final Set<String> passWorkers = new TreeSet<>();
 
-  /** The last image that the current pass has covered. */
-  private TransferMessage.@Nullable Image cursor;
+  /** The last snapshot that the current pass has covered. */
+  private TransferMessage.@Nullable Snapshot cursor;
 
   private @Nullable Set<Integer> assignedStreamIds;
   private boolean isPassRunning;
@@ -80,7 +80,7 @@ public final class ArchiveRepair {
   private long coveredTick;
 
   public ArchiveRepair(
-      Environment environment, List<String> workers, CheckpointStore store, ImageClient client) {
+      Environment environment, List<String> workers, CheckpointStore store, SnapshotClient client) {
     this.environment = environment;
     this.workers = workers;
     this.store = store;
@@ -163,55 +163,57 @@ public final class ArchiveRepair {
     }
     newestTick =
         pagesByWorker.values().stream()
-            .flatMap(page -> page.images().stream().limit(1))
-            .mapToLong(TransferMessage.Image::tick)
+            .flatMap(page -> page.snapshots().stream().limit(1))
+            .mapToLong(TransferMessage.Snapshot::tick)
             .reduce(newestTick, Math::max);
-    // Beyond the shortest page that continues, the holders of an image are not all known.
-    TransferMessage.Image lastImage =
+    // Beyond the shortest page that continues, the holders of a snapshot are not all known.
+    TransferMessage.Snapshot lastSnapshot =
         pagesByWorker.values().stream()
             .filter(page -> !page.isLast())
-            .map(page -> page.images().getLast())
-            .min(TransferMessage.Image.NEWEST_FIRST)
+            .map(page -> page.snapshots().getLast())
+            .min(TransferMessage.Snapshot.NEWEST_FIRST)
             .orElse(null);
-    NavigableMap<TransferMessage.Image, List<String>> missing =
-        findMissingImages(pagesByWorker, lastImage);
+    NavigableMap<TransferMessage.Snapshot, List<String>> missing =
+        findMissingSnapshots(pagesByWorker, lastSnapshot);
     if (missing.isEmpty()) {
-      finishPage(lastImage);
+      finishPage(lastSnapshot);
     } else {
       environment
           .scheduler()
           .submit(
-              Scheduler.Lane.DISK,
+              Scheduler.Executor.DISK,
               archive::getAvailableBytes,
-              availableBytes -> copyFile(missing, availableBytes, lastImage));
+              availableBytes -> copyFile(missing, availableBytes, lastSnapshot));
     }
   }
 
-  /** {@code lastImage} is null after the last page. */
-  private void finishPage(TransferMessage.@Nullable Image lastImage) {
-    if (lastImage == null
-        || (pendingSources.isEmpty() && lastImage.tick() < getFirstPeriodicTick())) {
+  /** {@code lastSnapshot} is null after the last page. */
+  private void finishPage(TransferMessage.@Nullable Snapshot lastSnapshot) {
+    if (lastSnapshot == null
+        || (pendingSources.isEmpty() && lastSnapshot.tick() < getFirstPeriodicTick())) {
       completePass();
     } else {
-      cursor = lastImage;
+      cursor = lastSnapshot;
       queryPages();
     }
   }
 
-  /** Returns the holders of each image up to {@code lastImage} that this worker must copy. */
-  private NavigableMap<TransferMessage.Image, List<String>> findMissingImages(
+  /** Returns the holders of each snapshot up to {@code lastSnapshot} that this worker must copy. */
+  private NavigableMap<TransferMessage.Snapshot, List<String>> findMissingSnapshots(
       Map<String, TransferMessage.ArchivePage> pagesByWorker,
-      TransferMessage.@Nullable Image lastImage) {
-    NavigableMap<TransferMessage.Image, List<String>> holdersByImage =
-        new TreeMap<>(TransferMessage.Image.NEWEST_FIRST);
+      TransferMessage.@Nullable Snapshot lastSnapshot) {
+    NavigableMap<TransferMessage.Snapshot, List<String>> holdersBySnapshot =
+        new TreeMap<>(TransferMessage.Snapshot.NEWEST_FIRST);
     pagesByWorker.forEach(
         (worker, page) ->
-            page.images()
+            page.snapshots()
                 .forEach(
-                    image ->
-                        holdersByImage.computeIfAbsent(image, _ -> new ArrayList<>()).add(worker)));
-    holdersByImage.entrySet().removeIf(entry -> !isCopyNeeded(entry.getKey(), entry.getValue()));
-    return lastImage == null ? holdersByImage : holdersByImage.headMap(lastImage, true);
+                    snapshot ->
+                        holdersBySnapshot
+                            .computeIfAbsent(snapshot, _ -> new ArrayList<>())
+                            .add(worker)));
+    holdersBySnapshot.entrySet().removeIf(entry -> !isCopyNeeded(entry.getKey(), entry.getValue()));
+    return lastSnapshot == null ? holdersBySnapshot : holdersBySnapshot.headMap(lastSnapshot, true);
   }
 
   /** A snapshot is archived at the next cut, so one can appear that is older than the newest. */
@@ -220,47 +222,49 @@ public final class ArchiveRepair {
         coveredTick - archive.getIntervalTicks(), newestTick - archive.getRetentionTicks());
   }
 
-  private boolean isCopyNeeded(TransferMessage.Image image, List<String> holders) {
+  private boolean isCopyNeeded(TransferMessage.Snapshot snapshot, List<String> holders) {
     if (pendingSources.isEmpty()) {
       return holders.size() == 1
           && !holders.contains(environment.nodeName())
-          && requireNonNull(assignedStreamIds).contains(image.streamId())
-          && !store.willArchive(image.streamId(), image.tick())
-          && image.tick() >= getFirstPeriodicTick();
+          && requireNonNull(assignedStreamIds).contains(snapshot.streamId())
+          && !store.willArchive(snapshot.streamId(), snapshot.tick())
+          && snapshot.tick() >= getFirstPeriodicTick();
     }
     return !holders.contains(environment.nodeName())
-        && (holders.size() == 1 || requireNonNull(assignedStreamIds).contains(image.streamId()));
+        && (holders.size() == 1 || requireNonNull(assignedStreamIds).contains(snapshot.streamId()));
   }
 
-  /** Copies the newest missing image that fits, and further ones of its holder, into one file. */
+  /**
+   * Copies the newest missing snapshot that fits, and further ones of its holder, into one file.
+   */
   private void copyFile(
-      NavigableMap<TransferMessage.Image, List<String>> missing,
+      NavigableMap<TransferMessage.Snapshot, List<String>> missing,
       long availableBytes,
-      TransferMessage.@Nullable Image lastImage) {
+      TransferMessage.@Nullable Snapshot lastSnapshot) {
     long missingTick = missing.firstKey().tick();
-    missing.keySet().removeIf(image -> image.sizeBytes() > availableBytes);
+    missing.keySet().removeIf(snapshot -> snapshot.sizeBytes() > availableBytes);
     if (missing.isEmpty()) {
       LOGGER.warn(
           "The snapshot archive is full, so snapshots up to tick={} are not copied: availableBytes={}",
           missingTick,
           availableBytes);
-      finishPage(availableBytes > 0 ? lastImage : null);
+      finishPage(availableBytes > 0 ? lastSnapshot : null);
       return;
     }
-    TransferMessage.Image newest = missing.firstKey();
+    TransferMessage.Snapshot newest = missing.firstKey();
     String source = missing.firstEntry().getValue().getFirst();
     long remainingBytes = Math.clamp(MAX_FILE_BYTES, newest.sizeBytes(), availableBytes);
-    List<TransferMessage.Image> images = new ArrayList<>();
+    List<TransferMessage.Snapshot> snapshots = new ArrayList<>();
     for (var entry : missing.entrySet()) {
       if (entry.getValue().contains(source)) {
         remainingBytes -= entry.getKey().sizeBytes();
-        if (remainingBytes < 0 || images.size() == MAX_FILE_IMAGE_COUNT) {
+        if (remainingBytes < 0 || snapshots.size() == MAX_FILE_SNAPSHOT_COUNT) {
           break;
         }
-        images.add(entry.getKey());
+        snapshots.add(entry.getKey());
       }
     }
-    client.downloadArchived(source, images, new ArchiveSink(source));
+    client.downloadArchived(source, snapshots, new ArchiveSink(source));
   }
 
   private void completePass() {
@@ -285,7 +289,7 @@ public final class ArchiveRepair {
 
   private void removePendingSources(Collection<String> sources) {
     if (pendingSources.removeAll(sources) && pendingSources.isEmpty()) {
-      environment.scheduler().execute(Scheduler.Lane.DISK, this::writeMarker, () -> {});
+      environment.scheduler().execute(Scheduler.Executor.DISK, this::writeMarker, () -> {});
     }
   }
 
@@ -312,13 +316,14 @@ public final class ArchiveRepair {
     public void handleCompletion() {
       environment
           .scheduler()
-          .execute(getLane(), () -> archive.addCopiedFile(file), ArchiveRepair.this::queryPages);
+          .execute(
+              getExecutor(), () -> archive.addCopiedFile(file), ArchiveRepair.this::queryPages);
     }
 
     @Override
     public void handleFailure() {
       passWorkers.remove(source);
-      environment.scheduler().execute(getLane(), file::discard, ArchiveRepair.this::queryPages);
+      environment.scheduler().execute(getExecutor(), file::discard, ArchiveRepair.this::queryPages);
     }
   }
 }

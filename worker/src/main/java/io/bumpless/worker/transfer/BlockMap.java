@@ -2,41 +2,41 @@ package io.bumpless.worker.transfer;
 
 import io.bumpless.protocol.TransferMessage;
 import io.bumpless.runtime.transfer.ChunkPuller;
-import io.bumpless.worker.snapshot.SnapshotImage;
+import io.bumpless.worker.snapshot.ReadableSnapshot;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
 /**
- * Numbers the blocks of a transfer's images, so that one chunk can hold many small images or part
- * of a large one.
+ * Numbers the blocks of a transfer's snapshots, so that one chunk can hold many small snapshots or
+ * part of a large one.
  */
 final class BlockMap implements ChunkPuller.Blocks {
-  /** The bytes of one image within a chunk. */
-  record Part(int imageIndex, long imageOffset, int chunkOffset, int length) {}
+  /** The bytes of one snapshot within a chunk. */
+  record Part(int snapshotIndex, long snapshotOffset, int chunkOffset, int length) {}
 
-  private final List<TransferMessage.Image> images;
+  private final List<TransferMessage.Snapshot> snapshots;
 
-  /** The first block of each image, then the count of blocks. */
+  /** The first block of each snapshot, then the count of blocks. */
   private final int[] firstBlocks;
 
-  BlockMap(List<TransferMessage.Image> images) {
-    this.images = images;
-    firstBlocks = new int[images.size() + 1];
-    for (int index = 0; index < images.size(); index++) {
+  BlockMap(List<TransferMessage.Snapshot> snapshots) {
+    this.snapshots = snapshots;
+    firstBlocks = new int[snapshots.size() + 1];
+    for (int index = 0; index < snapshots.size(); index++) {
       firstBlocks[index + 1] =
           firstBlocks[index]
-              + (int) Math.ceilDiv(images.get(index).sizeBytes(), SnapshotImage.BLOCK_BYTES);
+              + (int) Math.ceilDiv(snapshots.get(index).sizeBytes(), ReadableSnapshot.BLOCK_BYTES);
     }
   }
 
-  List<TransferMessage.Image> getImages() {
-    return images;
+  List<TransferMessage.Snapshot> getSnapshots() {
+    return snapshots;
   }
 
   @Override
   public int getBlockCount() {
-    return firstBlocks[images.size()];
+    return firstBlocks[snapshots.size()];
   }
 
   @Override
@@ -64,11 +64,12 @@ final class BlockMap implements ChunkPuller.Blocks {
     for (int index = position >= 0 ? position : -position - 2;
         firstBlocks[index] < endBlock;
         index++) {
-      long start = (long) Math.max(0, firstBlock - firstBlocks[index]) * SnapshotImage.BLOCK_BYTES;
+      long start =
+          (long) Math.max(0, firstBlock - firstBlocks[index]) * ReadableSnapshot.BLOCK_BYTES;
       long end =
           Math.min(
-              images.get(index).sizeBytes(),
-              (long) (endBlock - firstBlocks[index]) * SnapshotImage.BLOCK_BYTES);
+              snapshots.get(index).sizeBytes(),
+              (long) (endBlock - firstBlocks[index]) * ReadableSnapshot.BLOCK_BYTES);
       parts.add(new Part(index, start, chunkOffset, (int) (end - start)));
       chunkOffset += (int) (end - start);
     }

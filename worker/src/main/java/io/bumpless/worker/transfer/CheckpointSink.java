@@ -7,9 +7,9 @@ import io.bumpless.worker.snapshot.CheckpointFile;
 import java.io.IOException;
 
 /**
- * Writes the images of a download to one checkpoint file, which a subclass finishes or discards.
+ * Writes the snapshots of a download to one checkpoint file, which a subclass finishes or discards.
  */
-abstract class CheckpointSink implements ImageSink {
+abstract class CheckpointSink implements SnapshotSink {
   final CheckpointFile.Writer file;
 
   CheckpointSink(Environment environment) {
@@ -17,13 +17,13 @@ abstract class CheckpointSink implements ImageSink {
   }
 
   @Override
-  public Scheduler.Lane getLane() {
-    return Scheduler.Lane.DISK;
+  public Scheduler.Executor getExecutor() {
+    return Scheduler.Executor.DISK;
   }
 
   @Override
-  public void startImage(TransferMessage.Image image) {
-    file.startImage(image.streamId(), image.tick());
+  public void startSnapshot(TransferMessage.Snapshot snapshot) {
+    file.startSnapshot(snapshot.streamId(), snapshot.tick());
   }
 
   @Override

@@ -18,8 +18,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One transfer of images that several sources have opened. It reads from the first to answer, which
- * is usually the nearest, and continues at another if that one is slow or fails.
+ * One transfer of snapshots that several sources have opened. It reads from the first to answer,
+ * which is usually the nearest, and continues at another if that one is slow or fails.
  *
  * <p>The trust rule for states: it completes only if the digests of what it has written are those
  * of a quorum of the route. A stored snapshot has one source, whose digest the request prescribes.
@@ -49,10 +49,10 @@ public final class Download implements Exchange {
     }
   }
 
-  private final ImageClient client;
+  private final SnapshotClient client;
   private final StreamRoute route;
   private final TransferMessage.Request openRequest;
-  private final ImageSink sink;
+  private final SnapshotSink sink;
   private final Map<String, Source> sources = new LinkedHashMap<>();
   private final List<String> openedSources = new ArrayList<>();
 
@@ -65,11 +65,11 @@ public final class Download implements Exchange {
   private boolean isClosed;
 
   Download(
-      ImageClient client,
+      SnapshotClient client,
       StreamRoute route,
       List<String> workers,
       TransferMessage.Request openRequest,
-      ImageSink sink) {
+      SnapshotSink sink) {
     this.client = client;
     this.route = route;
     this.openRequest = openRequest;
@@ -81,12 +81,12 @@ public final class Download implements Exchange {
     }
   }
 
-  /** Returns the images, from {@link ImageSink#handleOpened} on. */
-  List<TransferMessage.Image> getImages() {
-    return requireNonNull(reader).getImages();
+  /** Returns the snapshots, from {@link SnapshotSink#handleOpened} on. */
+  List<TransferMessage.Snapshot> getSnapshots() {
+    return requireNonNull(reader).getSnapshots();
   }
 
-  /** Ends the transfer and frees the sources' images. The sink gets no further callback. */
+  /** Ends the transfer and frees the sources' snapshots. The sink gets no further callback. */
   public void close() {
     isClosed = true;
     if (reader != null) {
@@ -107,7 +107,7 @@ public final class Download implements Exchange {
         source.unansweredCheckCount = 0;
         requireNonNull(reader).puller.handleChunk(sender, chunk.firstBlock(), chunk.bytes());
       }
-      case TransferMessage.Opened status when !status.images().isEmpty() -> {
+      case TransferMessage.Opened status when !status.snapshots().isEmpty() -> {
         if (source.status == null) {
           openedSources.add(sender);
         }
@@ -158,7 +158,8 @@ public final class Download implements Exchange {
 
   @Override
   public void requestChunks() {
-    // Small images wait for the vote, which is quick, so that a wrong source is never read twice.
+    // Small snapshots wait for the vote, which is quick, so that a wrong source is never read
+    // twice.
     if (reader != null
         && (reader.isLarge() || isConfirmed(getDigests(reader.puller.getSource())))) {
       reader.puller.requestChunks();
@@ -184,7 +185,7 @@ public final class Download implements Exchange {
       LOGGER.warn(
           "No quorum confirms the state copied from {}: {}",
           reader.puller.getSource(),
-          reader.getImages().getFirst());
+          reader.getSnapshots().getFirst());
       fail();
     } else if (written.isEmpty() && !isUsable(reader.puller.getSource())) {
       findFastestSource().ifPresentOrElse(reader.puller::switchSource, this::fail);
@@ -200,7 +201,7 @@ public final class Download implements Exchange {
           new ChunkReader(
               client,
               openRequest.transferId(),
-              new BlockMap(requireNonNull(getSource(first).status).images()),
+              new BlockMap(requireNonNull(getSource(first).status).snapshots()),
               first,
               sink,
               this::advance);
@@ -238,8 +239,8 @@ public final class Download implements Exchange {
   private boolean isUsable(String worker) {
     return openedSources.contains(worker)
         && requireNonNull(getSource(worker).status)
-            .images()
-            .equals(requireNonNull(reader).getImages())
+            .snapshots()
+            .equals(requireNonNull(reader).getSnapshots())
         && mayBeConfirmed(getDigests(worker));
   }
 

@@ -33,7 +33,7 @@ public final class ExportCopier implements ExportSource {
   private final IntFunction<@Nullable StreamRoute> routes;
   private final Supplier<Timing> timing;
   private final CheckpointStore store;
-  private final ImageClient client;
+  private final SnapshotClient client;
 
   /** {@code routes} returns null for a component of which this worker has no replica. */
   public ExportCopier(
@@ -42,7 +42,7 @@ public final class ExportCopier implements ExportSource {
       IntFunction<@Nullable StreamRoute> routes,
       Supplier<Timing> timing,
       CheckpointStore store,
-      ImageClient client) {
+      SnapshotClient client) {
     this.environment = environment;
     this.liveStates = liveStates;
     this.routes = routes;
@@ -56,7 +56,7 @@ public final class ExportCopier implements ExportSource {
     new Copy(streamId, id, listener).startAttempt();
   }
 
-  private final class Copy implements ImageSink {
+  private final class Copy implements SnapshotSink {
     private final int streamId;
     private final SavedStateId id;
     private final Listener listener;
@@ -93,20 +93,20 @@ public final class ExportCopier implements ExportSource {
     }
 
     @Override
-    public Scheduler.Lane getLane() {
-      return Scheduler.Lane.DISK;
+    public Scheduler.Executor getExecutor() {
+      return Scheduler.Executor.DISK;
     }
 
     @Override
     public void handleOpened() {
       isOpened = true;
-      TransferMessage.Image image = requireNonNull(download).getImages().getFirst();
-      listener.handleOpened(image.tick(), image.sizeBytes());
+      TransferMessage.Snapshot snapshot = requireNonNull(download).getSnapshots().getFirst();
+      listener.handleOpened(snapshot.tick(), snapshot.sizeBytes());
     }
 
     @Override
-    public void startImage(TransferMessage.Image image) {
-      file.startImage(id.streamId(), id.tick());
+    public void startSnapshot(TransferMessage.Snapshot snapshot) {
+      file.startSnapshot(id.streamId(), id.tick());
     }
 
     @Override
@@ -125,7 +125,7 @@ public final class ExportCopier implements ExportSource {
       environment
           .scheduler()
           .submit(
-              getLane(),
+              getExecutor(),
               file::finish,
               index -> {
                 store.addFile(index);
@@ -138,7 +138,7 @@ public final class ExportCopier implements ExportSource {
       if (!isOpened && attemptCount < MAX_ATTEMPT_COUNT) {
         startAttempt();
       } else {
-        environment.scheduler().execute(getLane(), file::discard, () -> {});
+        environment.scheduler().execute(getExecutor(), file::discard, () -> {});
         listener.handleFailure(
             "no quorum of replicas has confirmed the state; repeat the export once they have recovered");
       }

@@ -1,10 +1,10 @@
 package io.bumpless.worker.transfer;
 
-import io.bumpless.worker.snapshot.SnapshotImage;
+import io.bumpless.worker.snapshot.ReadableSnapshot;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The running replicas of a worker, as a source of images. */
+/** The running replicas of a worker, as a source of snapshots. */
 public interface LiveStates {
   /**
    * Returns the next tick of a replica, or 0 if it has no state or its route has another
@@ -12,12 +12,12 @@ public interface LiveStates {
    */
   long getNextTick(int streamId, long generation);
 
-  /** Returns true while the step of a slow component delays the images of its replica. */
+  /** Returns true while the step of a slow component delays the snapshots of its replica. */
   boolean isInSlowStep(int streamId);
 
   /**
-   * Passes a replica's image after {@code tick} to {@code onImage}, now or once it has stepped that
-   * tick; null if it cannot.
+   * Passes a replica's snapshot after {@code tick} to {@code onSnapshot}, now or once it has
+   * stepped that tick; null if it cannot.
    */
-  void requestImage(int streamId, long tick, Consumer<@Nullable SnapshotImage> onImage);
+  void requestSnapshot(int streamId, long tick, Consumer<@Nullable ReadableSnapshot> onSnapshot);
 }

@@ -13,7 +13,7 @@ public final class PositionQuery implements Exchange {
   /** After this many requests, the query ends without the peers that have not answered. */
   private static final int MAX_REQUEST_COUNT = 6;
 
-  private final ImageClient client;
+  private final SnapshotClient client;
   private final StreamRoute route;
   private final TransferMessage.GetPosition request;
   private final Consumer<PositionQuery> onResult;
@@ -22,7 +22,7 @@ public final class PositionQuery implements Exchange {
   private int requestCount;
 
   PositionQuery(
-      ImageClient client,
+      SnapshotClient client,
       StreamRoute route,
       TransferMessage.GetPosition request,
       Consumer<PositionQuery> onResult) {

@@ -22,13 +22,16 @@ public final class SnapshotRepair {
 
   private final Environment environment;
   private final CheckpointStore store;
-  private final ImageClient client;
+  private final SnapshotClient client;
   private final Runnable onFileCopied;
   private final Set<TransferMessage.Selector> runningCopies = new HashSet<>();
   private Map<TransferMessage.Selector, Integer> attemptCounts = new HashMap<>();
 
   public SnapshotRepair(
-      Environment environment, CheckpointStore store, ImageClient client, Runnable onFileCopied) {
+      Environment environment,
+      CheckpointStore store,
+      SnapshotClient client,
+      Runnable onFileCopied) {
     this.environment = environment;
     this.store = store;
     this.client = client;
@@ -40,7 +43,7 @@ public final class SnapshotRepair {
    *
    * @param groups the missing snapshots; those of one group may share a file
    */
-  public void copySnapshots(List<List<WorkerAssignment.StoredImage>> groups) {
+  public void copySnapshots(List<List<WorkerAssignment.SavedStatePlan>> groups) {
     Map<TransferMessage.Selector, Integer> previousCounts = attemptCounts;
     attemptCounts = new HashMap<>();
     // Cuts can follow each other faster than a large state is copied.
@@ -49,12 +52,12 @@ public final class SnapshotRepair {
             .map(TransferMessage.Selector::streamId)
             .filter(streamId -> !SavedStateId.isReserved(streamId))
             .collect(Collectors.toSet());
-    for (List<WorkerAssignment.StoredImage> group : groups) {
+    for (List<WorkerAssignment.SavedStatePlan> group : groups) {
       Map<String, List<TransferMessage.Selector>> selectorsByHolder = new TreeMap<>();
-      for (WorkerAssignment.StoredImage image : group) {
-        TransferMessage.Selector selector = image.selector();
+      for (WorkerAssignment.SavedStatePlan snapshot : group) {
+        TransferMessage.Selector selector = snapshot.selector();
         List<String> peers =
-            image.holders().stream()
+            snapshot.holders().stream()
                 .filter(holder -> !holder.equals(environment.nodeName()))
                 .toList();
         int attemptCount = previousCounts.getOrDefault(selector, 0);
@@ -85,7 +88,7 @@ public final class SnapshotRepair {
       environment
           .scheduler()
           .submit(
-              getLane(),
+              getExecutor(),
               file::finish,
               index -> {
                 onFileCopied.run();
@@ -96,7 +99,7 @@ public final class SnapshotRepair {
 
     @Override
     public void handleFailure() {
-      environment.scheduler().execute(getLane(), file::discard, this::finishCopy);
+      environment.scheduler().execute(getExecutor(), file::discard, this::finishCopy);
     }
 
     private void finishCopy() {

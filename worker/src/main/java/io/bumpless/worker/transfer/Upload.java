@@ -8,8 +8,8 @@ import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Scheduler;
 import io.bumpless.runtime.Transport;
 import io.bumpless.worker.scheduling.Pacer;
-import io.bumpless.worker.snapshot.ImageDigest;
-import io.bumpless.worker.snapshot.SnapshotImage;
+import io.bumpless.worker.snapshot.ReadableSnapshot;
+import io.bumpless.worker.snapshot.SnapshotDigest;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,7 +19,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Open images on a source. Destinations that ask for the same running states share one upload. */
+/**
+ * Open snapshots on a source. Destinations that ask for the same running states share one upload.
+ */
 final class Upload {
   private static final int DIGEST_SLICE_BLOCKS = 32;
 
@@ -40,28 +42,30 @@ final class Upload {
 
   private final Environment environment;
   private final Pacer pacer;
-  private final Scheduler.Lane lane;
-  private final @Nullable SnapshotImage[] images;
+  private final Scheduler.Executor executor;
+  private final @Nullable ReadableSnapshot[] snapshots;
   private final List<Reader> readers = new ArrayList<>();
   private @Nullable BlockMap blocks;
   private List<Integer> digests;
   private int digestedBlockCount;
-  private int missingImageCount;
+  private int missingSnapshotCount;
   private boolean isClosed;
 
-  /** The images are read on {@code lane}. {@code digests} is empty if they must be computed. */
+  /**
+   * The snapshots are read on {@code executor}. {@code digests} is empty if they must be computed.
+   */
   Upload(
       Environment environment,
       Pacer pacer,
-      Scheduler.Lane lane,
-      int imageCount,
+      Scheduler.Executor executor,
+      int snapshotCount,
       List<Integer> digests) {
     this.environment = environment;
     this.pacer = pacer;
-    this.lane = lane;
+    this.executor = executor;
     this.digests = digests;
-    images = new SnapshotImage[imageCount];
-    missingImageCount = imageCount;
+    snapshots = new ReadableSnapshot[snapshotCount];
+    missingSnapshotCount = snapshotCount;
   }
 
   /** Returns true until the first block can have been released. */
@@ -85,31 +89,31 @@ final class Upload {
     }
   }
 
-  /** Takes over {@code image}. Null means that the replica cannot supply it. */
-  void setImage(int index, @Nullable SnapshotImage image) {
-    images[index] = image;
-    if (image == null) {
+  /** Takes over {@code snapshot}. Null means that the replica cannot supply it. */
+  void setSnapshot(int index, @Nullable ReadableSnapshot snapshot) {
+    snapshots[index] = snapshot;
+    if (snapshot == null) {
       close();
     } else if (isClosed) {
-      closeImage(image);
-    } else if (--missingImageCount == 0) {
+      closeSnapshot(snapshot);
+    } else if (--missingSnapshotCount == 0) {
       blocks =
           new BlockMap(
-              IntStream.range(0, images.length)
-                  .mapToObj(this::getImage)
+              IntStream.range(0, snapshots.length)
+                  .mapToObj(this::getSnapshot)
                   .map(
                       each ->
-                          new TransferMessage.Image(
+                          new TransferMessage.Snapshot(
                               each.getStreamId(), each.getTick(), each.getSizeBytes()))
                   .toList());
       readers.forEach(this::sendStatus);
       if (digests.isEmpty()) {
-        digestNextSlice(Stream.generate(ImageDigest::new).limit(images.length).toList());
+        digestNextSlice(Stream.generate(SnapshotDigest::new).limit(snapshots.length).toList());
       }
     }
   }
 
-  /** Leaves out the images unless there is news, because thousands would fill a slow link. */
+  /** Leaves out the snapshots unless there is news, because thousands would fill a slow link. */
   void sendHeartbeat(Reader reader, boolean needsDigests) {
     if (isClosed || (needsDigests && !digests.isEmpty())) {
       sendStatus(reader);
@@ -124,14 +128,14 @@ final class Upload {
         isClosed
             ? new TransferMessage.Refused(reader.transferId)
             : new TransferMessage.Opened(
-                reader.transferId, blocks == null ? List.of() : blocks.getImages(), digests));
+                reader.transferId, blocks == null ? List.of() : blocks.getSnapshots(), digests));
   }
 
   /**
-   * Answers {@code request}. An image that is corrupt on disk is passed to {@code onCorruption}.
+   * Answers {@code request}. A snapshot that is corrupt on disk is passed to {@code onCorruption}.
    */
   void sendChunk(
-      Reader reader, TransferMessage.ReadBlocks request, Consumer<SnapshotImage> onCorruption) {
+      Reader reader, TransferMessage.ReadBlocks request, Consumer<ReadableSnapshot> onCorruption) {
     if (blocks == null || isClosed || request.endBlock() > blocks.getBlockCount()) {
       sendStatus(reader);
       return;
@@ -143,7 +147,7 @@ final class Upload {
     byte[] chunk =
         ChunkArrays.acquireArray(blocks.countBytes(request.firstBlock(), request.endBlock()));
     pacer.submit(
-        lane,
+        executor,
         () -> readParts(parts, chunk),
         corrupt -> {
           if (corrupt.isPresent()) {
@@ -167,36 +171,36 @@ final class Upload {
       environment
           .scheduler()
           .execute(
-              lane,
-              () -> parts.forEach(part -> getImage(part.imageIndex()).release(part.length())),
+              executor,
+              () -> parts.forEach(part -> getSnapshot(part.snapshotIndex()).release(part.length())),
               () -> {});
     }
   }
 
-  /** Returns the first corrupt image, if any. */
-  private Optional<SnapshotImage> readParts(List<BlockMap.Part> parts, byte[] chunk)
+  /** Returns the first corrupt snapshot, if any. */
+  private Optional<ReadableSnapshot> readParts(List<BlockMap.Part> parts, byte[] chunk)
       throws IOException {
     for (BlockMap.Part part : parts) {
-      SnapshotImage image = getImage(part.imageIndex());
-      if (!image.read(part.imageOffset(), chunk, part.chunkOffset(), part.length())) {
-        return Optional.of(image);
+      ReadableSnapshot snapshot = getSnapshot(part.snapshotIndex());
+      if (!snapshot.read(part.snapshotOffset(), chunk, part.chunkOffset(), part.length())) {
+        return Optional.of(snapshot);
       }
     }
     return Optional.empty();
   }
 
-  private void digestNextSlice(List<ImageDigest> partialDigests) {
+  private void digestNextSlice(List<SnapshotDigest> partialDigests) {
     BlockMap map = requireNonNull(blocks);
     int firstBlock = digestedBlockCount;
-    int endBlock = map.findEndBlock(firstBlock, DIGEST_SLICE_BLOCKS * SnapshotImage.BLOCK_BYTES);
+    int endBlock = map.findEndBlock(firstBlock, DIGEST_SLICE_BLOCKS * ReadableSnapshot.BLOCK_BYTES);
     pacer.submit(
-        lane,
+        executor,
         () -> {
-          byte[] block = ChunkArrays.acquireArray(SnapshotImage.BLOCK_BYTES);
+          byte[] block = ChunkArrays.acquireArray(ReadableSnapshot.BLOCK_BYTES);
           for (int index = firstBlock; index < endBlock; index++) {
             BlockMap.Part part = map.listParts(index, index + 1).getFirst();
-            getImage(part.imageIndex()).read(part.imageOffset(), block, 0, part.length());
-            partialDigests.get(part.imageIndex()).addBlocks(block, 0, part.length());
+            getSnapshot(part.snapshotIndex()).read(part.snapshotOffset(), block, 0, part.length());
+            partialDigests.get(part.snapshotIndex()).addBlocks(block, 0, part.length());
           }
           ChunkArrays.releaseArray(block);
           return endBlock;
@@ -204,7 +208,7 @@ final class Upload {
         blockCount -> {
           digestedBlockCount = blockCount;
           if (blockCount == map.getBlockCount()) {
-            digests = partialDigests.stream().map(ImageDigest::getValue).toList();
+            digests = partialDigests.stream().map(SnapshotDigest::getValue).toList();
             readers.forEach(this::sendStatus);
           } else if (!isClosed) {
             digestNextSlice(partialDigests);
@@ -216,23 +220,23 @@ final class Upload {
     if (!isClosed) {
       isClosed = true;
       readers.forEach(this::sendStatus);
-      for (SnapshotImage image : images) {
-        if (image != null) {
-          closeImage(image);
+      for (ReadableSnapshot snapshot : snapshots) {
+        if (snapshot != null) {
+          closeSnapshot(snapshot);
         }
       }
     }
   }
 
-  private void closeImage(SnapshotImage image) {
-    environment.scheduler().execute(lane, image::close, () -> {});
+  private void closeSnapshot(ReadableSnapshot snapshot) {
+    environment.scheduler().execute(executor, snapshot::close, () -> {});
   }
 
   private void sendReply(Reader reader, TransferMessage.Reply reply) {
     environment.transport().send(reader.worker, Transport.TrafficClass.BULK, reply);
   }
 
-  private SnapshotImage getImage(int index) {
-    return requireNonNull(images[index]);
+  private ReadableSnapshot getSnapshot(int index) {
+    return requireNonNull(snapshots[index]);
   }
 }

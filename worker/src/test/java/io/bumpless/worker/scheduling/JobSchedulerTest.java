@@ -209,8 +209,8 @@ class JobSchedulerTest {
     }
 
     @Override
-    public <T> void submit(Lane lane, Callable<T> task, Consumer<T> onCompletion) {
-      assertThat(lane).isEqualTo(Lane.OVERRUN);
+    public <T> void submit(Executor executor, Callable<T> task, Consumer<T> onCompletion) {
+      assertThat(executor).isEqualTo(Executor.OVERRUN);
       try {
         T result = task.call();
         completions.add(() -> onCompletion.accept(result));

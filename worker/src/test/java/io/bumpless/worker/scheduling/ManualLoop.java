@@ -33,7 +33,7 @@ final class ManualLoop implements Clock, Scheduler {
   }
 
   @Override
-  public <T> void submit(Lane lane, Callable<T> task, Consumer<T> onCompletion) {
-    throw new AssertionError("unexpected task on lane=" + lane);
+  public <T> void submit(Executor executor, Callable<T> task, Consumer<T> onCompletion) {
+    throw new AssertionError("unexpected task on executor=" + executor);
   }
 }

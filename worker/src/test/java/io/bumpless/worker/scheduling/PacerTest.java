@@ -69,7 +69,7 @@ class PacerTest {
 
   private void submitTask() {
     pacer.execute(
-        Scheduler.Lane.BULK,
+        Scheduler.Executor.BULK,
         () -> machine.taskOffsetNs = TASK_NS,
         () -> {
           taskCount++;
@@ -103,7 +103,7 @@ class PacerTest {
     }
 
     @Override
-    public <T> void submit(Lane lane, Callable<T> task, Consumer<T> onCompletion) {
+    public <T> void submit(Executor executor, Callable<T> task, Consumer<T> onCompletion) {
       try {
         T result = task.call();
         schedule(taskOffsetNs, () -> onCompletion.accept(result));

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bumpless.engine.Instance;
 import io.bumpless.engine.State;
-import io.bumpless.engine.StateImages;
+import io.bumpless.engine.StateCopies;
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.Value;
 import io.bumpless.model.ValueKind;
@@ -31,7 +31,10 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
-/** One state with three tables, a store on a simulated disk, and the image of each snapshot. */
+/**
+ * One state with three tables, a store on a simulated disk, and the expected bytes of each
+ * snapshot.
+ */
 final class ChainFixture implements AutoCloseable {
   static final int STREAM_ID = 1;
 
@@ -54,7 +57,7 @@ final class ChainFixture implements AutoCloseable {
 
   final Simulation simulation;
   final SimulatedNode node;
-  final NavigableMap<Long, byte[]> imagesByTick = new TreeMap<>();
+  final NavigableMap<Long, byte[]> snapshotsByTick = new TreeMap<>();
   final List<Long> corruptTicks = new ArrayList<>();
   State state;
   long tick = FIRST_TICK;
@@ -130,7 +133,7 @@ final class ChainFixture implements AutoCloseable {
 
   /** Offers a snapshot of the next tick, each of which is scheduled. */
   void startSnapshot(long intervalUs) {
-    imagesByTick.put(++tick, StateImages.copyImage(state));
+    snapshotsByTick.put(++tick, StateCopies.copyToBytes(state));
     getWriter().writeScheduled(PLAN, tick, state, new CheckpointSchedule(1, 0, intervalUs));
   }
 
@@ -159,34 +162,34 @@ final class ChainFixture implements AutoCloseable {
 
   /** Replaces the state with that of a stored snapshot. */
   void loadState(long storedTick) throws IOException {
-    DiskImage image = findImage(storedTick);
+    DiskSnapshot snapshot = findSnapshot(storedTick);
     state.close();
-    state = StateImages.restoreState(readImage(image, SnapshotImage.BLOCK_BYTES));
+    state = StateCopies.restoreState(readSnapshot(snapshot, ReadableSnapshot.BLOCK_BYTES));
     getWriter()
         .continueFromStored(
             PLAN,
-            new TransferMessage.Selector(STREAM_ID, storedTick, storedTick, image.getDigest()),
+            new TransferMessage.Selector(STREAM_ID, storedTick, storedTick, snapshot.getDigest()),
             state);
   }
 
-  DiskImage findImage(long storedTick) {
+  DiskSnapshot findSnapshot(long storedTick) {
     return requireNonNull(
         getStore()
-            .findImage(new TransferMessage.Selector(STREAM_ID, storedTick, storedTick, null)));
+            .findSnapshot(new TransferMessage.Selector(STREAM_ID, storedTick, storedTick, null)));
   }
 
   /** Checks the bytes and the digest of every snapshot in the catalog. */
   void checkSnapshots() throws IOException {
     for (long storedTick : getStore().getTicks(STREAM_ID)) {
-      byte[] expected = requireNonNull(imagesByTick.get(storedTick));
-      ImageDigest digest = new ImageDigest();
+      byte[] expected = requireNonNull(snapshotsByTick.get(storedTick));
+      SnapshotDigest digest = new SnapshotDigest();
       digest.addBlocks(expected, 0, expected.length);
-      DiskImage image = findImage(storedTick);
-      int partBytes = SnapshotImage.BLOCK_BYTES * (1 + (int) (storedTick % 3));
-      assertThat(Arrays.mismatch(readImage(image, partBytes), expected))
+      DiskSnapshot snapshot = findSnapshot(storedTick);
+      int partBytes = ReadableSnapshot.BLOCK_BYTES * (1 + (int) (storedTick % 3));
+      assertThat(Arrays.mismatch(readSnapshot(snapshot, partBytes), expected))
           .as("first wrong byte of tick %d", storedTick)
           .isEqualTo(-1);
-      assertThat(image.getDigest())
+      assertThat(snapshot.getDigest())
           .as("digest of tick %d", storedTick)
           .isEqualTo(digest.getValue());
     }
@@ -201,13 +204,13 @@ final class ChainFixture implements AutoCloseable {
     state.close();
   }
 
-  private static byte[] readImage(SnapshotImage image, int partBytes) throws IOException {
-    byte[] bytes = new byte[(int) image.getSizeBytes()];
+  private static byte[] readSnapshot(ReadableSnapshot snapshot, int partBytes) throws IOException {
+    byte[] bytes = new byte[(int) snapshot.getSizeBytes()];
     for (int offset = 0; offset < bytes.length; offset += partBytes) {
-      assertThat(image.read(offset, bytes, offset, Math.min(partBytes, bytes.length - offset)))
+      assertThat(snapshot.read(offset, bytes, offset, Math.min(partBytes, bytes.length - offset)))
           .isTrue();
     }
-    image.close();
+    snapshot.close();
     return bytes;
   }
 

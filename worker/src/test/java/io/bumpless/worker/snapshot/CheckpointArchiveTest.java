@@ -81,7 +81,7 @@ class CheckpointArchiveTest {
     archive.setRateHz(RATE_HZ);
     CheckpointFile.Writer writer = new CheckpointFile.Writer(environment);
     long intervalTicks = 5_120L * RATE_HZ;
-    writer.startImage(
+    writer.startSnapshot(
         STREAM_ID + 1, Math.ceilDiv(FIRST_TICK + DAY_TICKS, intervalTicks) * intervalTicks);
     writer.writeBlocks(new byte[1001], 0, 1001);
     CheckpointFile.Index index = writer.finish();
@@ -103,7 +103,7 @@ class CheckpointArchiveTest {
 
   private String writeSnapshot(CheckpointArchive archive, long tick) throws IOException {
     CheckpointFile.Writer writer = new CheckpointFile.Writer(environment);
-    writer.startImage(STREAM_ID, tick);
+    writer.startSnapshot(STREAM_ID, tick);
     writer.writeBlocks(ByteBuffer.allocate(Long.BYTES).putLong(tick).array(), 0, Long.BYTES);
     CheckpointFile.Index index = writer.finish();
     archive.addLiveFile(index);

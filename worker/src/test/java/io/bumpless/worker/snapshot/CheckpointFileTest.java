@@ -21,7 +21,7 @@ class CheckpointFileTest {
     var writer =
         new CheckpointFile.Writer(
             new Environment("worker", null, null, null, storage, new Random(1)));
-    writer.startImage(1, 100);
+    writer.startSnapshot(1, 100);
     String name = writer.finish().name();
 
     try (StorageFile file = storage.open(name, Storage.AccessPattern.RANDOM)) {
@@ -37,12 +37,12 @@ class CheckpointFileTest {
   }
 
   @Test
-  void imageKeepsNoFileOpenAfterItsLastByte() throws IOException {
+  void snapshotKeepsNoFileOpenAfterItsLastByte() throws IOException {
     MemoryStorage storage = new MemoryStorage();
     var writer =
         new CheckpointFile.Writer(
             new Environment("worker", null, null, null, storage, new Random(1)));
-    writer.startImage(1, 100);
+    writer.startSnapshot(1, 100);
     writer.writeBlocks(new byte[] {7}, 0, 1);
     CheckpointFile.Index index = writer.finish();
     List<String> calls = new ArrayList<>();
@@ -55,12 +55,12 @@ class CheckpointFileTest {
                   calls.add(method.getName());
                   return method.invoke(storage, arguments);
                 });
-    var image =
-        new CheckpointFile.Image(
-            recording, new DiskImage.Layer(index.name(), index.extents().getFirst()));
+    var snapshot =
+        new CheckpointFile.Snapshot(
+            recording, new DiskSnapshot.Layer(index.name(), index.extents().getFirst()));
 
-    assertThat(image.read(0, new byte[1], 0, 1)).isTrue();
-    assertThat(image.read(0, new byte[1], 0, 1)).isTrue();
+    assertThat(snapshot.read(0, new byte[1], 0, 1)).isTrue();
+    assertThat(snapshot.read(0, new byte[1], 0, 1)).isTrue();
 
     assertThat(calls).filteredOn("open"::equals).hasSize(2);
   }

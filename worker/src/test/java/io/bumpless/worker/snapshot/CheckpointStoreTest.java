@@ -34,7 +34,7 @@ class CheckpointStoreTest {
     restartNode();
     CheckpointFile.Writer file = new CheckpointFile.Writer(roles.getLast().environment);
     for (int streamId : List.of(REVOKED_STREAM_ID, OTHER_STREAM_ID)) {
-      file.startImage(streamId, TICK);
+      file.startSnapshot(streamId, TICK);
       file.writeBlocks(new byte[] {(byte) streamId}, 0, 1);
     }
     getStore().addFile(file.finish());
@@ -66,9 +66,9 @@ class CheckpointStoreTest {
   @Test
   void failedReadOfAReplacedSnapshotKeepsItsReplacement() throws IOException {
     var selector = new TransferMessage.Selector(OTHER_STREAM_ID, TICK, TICK, null);
-    SnapshotImage replaced = requireNonNull(getStore().findImage(selector));
+    ReadableSnapshot replaced = requireNonNull(getStore().findSnapshot(selector));
     CheckpointFile.Writer file = new CheckpointFile.Writer(roles.getLast().environment);
-    file.startImage(OTHER_STREAM_ID, TICK);
+    file.startSnapshot(OTHER_STREAM_ID, TICK);
     file.writeBlocks(new byte[1], 0, 1);
     getStore().addFile(file.finish());
 
@@ -77,7 +77,7 @@ class CheckpointStoreTest {
     assertThat(getStore().getTicks(OTHER_STREAM_ID)).containsExactly(TICK);
   }
 
-  /** The reads are those of the footer, the index and the two images. */
+  /** The reads are those of the footer, the index and the two snapshots. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3})
   void oneFaultyReadDeletesNoSnapshot(int faultyReadIndex) {
@@ -97,7 +97,7 @@ class CheckpointStoreTest {
   }
 
   @Test
-  void writerClosesADiscardedImageWithoutReadingTheRest() throws IOException {
+  void writerClosesADiscardedSnapshotWithoutReadingTheRest() throws IOException {
     Environment environment = roles.getLast().environment;
     CheckpointWriter writer =
         new CheckpointWriter(
@@ -105,16 +105,16 @@ class CheckpointStoreTest {
             getStore(),
             new Pacer(environment.clock(), environment.scheduler()),
             IncrementalPolicy.DEFAULT);
-    LargeImage image = new LargeImage();
+    LargeSnapshot snapshot = new LargeSnapshot();
     List<String> fileNames = node.getStorage().list("");
-    node.execute(() -> writer.write(image));
-    assertThat(simulation.runUntil(() -> image.readBytes > 0, Duration.ofSeconds(1))).isTrue();
+    node.execute(() -> writer.write(snapshot));
+    assertThat(simulation.runUntil(() -> snapshot.readBytes > 0, Duration.ofSeconds(1))).isTrue();
 
-    node.execute(() -> writer.discardPendingImages(image.getStreamId()));
+    node.execute(() -> writer.discardPendingSnapshots(snapshot.getStreamId()));
     simulation.runFor(Duration.ofSeconds(5));
 
-    assertThat(image.isClosed).isTrue();
-    assertThat(image.readBytes).isLessThan(image.getSizeBytes() / 2);
+    assertThat(snapshot.isClosed).isTrue();
+    assertThat(snapshot.readBytes).isLessThan(snapshot.getSizeBytes() / 2);
     assertThat(node.getStorage().list("")).isEqualTo(fileNames);
   }
 
@@ -134,7 +134,7 @@ class CheckpointStoreTest {
     return roles.getLast().store;
   }
 
-  private static final class LargeImage implements SnapshotImage {
+  private static final class LargeSnapshot implements ReadableSnapshot {
     long readBytes;
     boolean isClosed;
 

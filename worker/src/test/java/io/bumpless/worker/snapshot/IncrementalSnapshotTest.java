@@ -4,7 +4,7 @@ import static io.bumpless.worker.snapshot.ChainFixture.STREAM_ID;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.bumpless.engine.StateImages;
+import io.bumpless.engine.StateCopies;
 import io.bumpless.protocol.StateOperation;
 import io.bumpless.protocol.StateResult;
 import io.bumpless.protocol.TransferMessage;
@@ -42,7 +42,7 @@ class IncrementalSnapshotTest {
   /** Steps go on while snapshots are written, tables grow, steps fail, and the power is cut. */
   @ParameterizedTest
   @MethodSource("listSeeds")
-  void everyStoredSnapshotHasTheBytesAndDigestOfItsWholeImage(long seed) throws IOException {
+  void everyStoredSnapshotHasTheBytesAndDigestOfTheWholeState(long seed) throws IOException {
     random.setSeed(new SplittableRandom(seed).nextLong());
     int recordBytes = List.of(8, 12, 13, 64, 9000).get(random.nextInt(5));
     int recordCount = 1 + random.nextInt(3_000_000 / recordBytes);
@@ -168,10 +168,12 @@ class IncrementalSnapshotTest {
       writeScatteredWords(fixture, 100);
       fixture.writeCut();
       flipFirstByte(fixture, listLayers(fixture, fixture.tick).getFirst());
-      DiskImage image = fixture.findImage(fixture.tick);
-      assertThat(image.read(0, new byte[SnapshotImage.BLOCK_BYTES], 0, SnapshotImage.BLOCK_BYTES))
+      DiskSnapshot bytesOfState = fixture.findSnapshot(fixture.tick);
+      assertThat(
+              bytesOfState.read(
+                  0, new byte[ReadableSnapshot.BLOCK_BYTES], 0, ReadableSnapshot.BLOCK_BYTES))
           .isFalse();
-      fixture.getStore().revokeUnreadable(image);
+      fixture.getStore().revokeUnreadable(bytesOfState);
       assertThat(fixture.getStore().getTicks(STREAM_ID)).isEmpty();
 
       fixture.writeCut();
@@ -216,17 +218,17 @@ class IncrementalSnapshotTest {
   @Test
   void compactionFindsCorruptMemoryAndKeepsTheChain() throws IOException {
     try (ChainFixture fixture = createStoredFixture(1)) {
-      // The first block of an image is read for each delta, because it holds the header.
-      fixture.runStep(tables -> tables.getFirst().grow(SnapshotImage.BLOCK_BYTES / 2));
+      // The first block of a snapshot is read for each delta, because it holds the header.
+      fixture.runStep(tables -> tables.getFirst().grow(ReadableSnapshot.BLOCK_BYTES / 2));
       fixture.writeCut();
       assertThat(fixture.corruptTicks).isEmpty();
-      byte[] expected = StateImages.copyImage(fixture.state);
-      fixture.state.flipBit(Byte.SIZE * 2L * SnapshotImage.BLOCK_BYTES);
+      byte[] expected = StateCopies.copyToBytes(fixture.state);
+      fixture.state.flipBit(Byte.SIZE * 2L * ReadableSnapshot.BLOCK_BYTES);
 
       fixture.writeCut();
 
       assertThat(fixture.corruptTicks).containsExactly(fixture.tick);
-      fixture.imagesByTick.put(fixture.tick, expected);
+      fixture.snapshotsByTick.put(fixture.tick, expected);
       fixture.checkSnapshots();
     }
   }
@@ -251,13 +253,13 @@ class IncrementalSnapshotTest {
         fixture.writeCut();
       }
 
-      assertThat(Arrays.mismatch(bytes.toByteArray(), fixture.imagesByTick.get(cutTick)))
+      assertThat(Arrays.mismatch(bytes.toByteArray(), fixture.snapshotsByTick.get(cutTick)))
           .isEqualTo(-1);
     }
   }
 
   @Test
-  void archiveGetsOneWholeImagePerInterval() throws IOException {
+  void archiveGetsOneWholeSnapshotPerInterval() throws IOException {
     try (ChainFixture fixture = createStoredFixture(64)) {
       CheckpointArchive archive = fixture.getStore().getArchive();
       fixture.tick = archive.getIntervalTicks() - 3;
@@ -265,7 +267,7 @@ class IncrementalSnapshotTest {
         writeScatteredWords(fixture, 100);
         fixture.writeCut();
       }
-      fixture.getWriter().discardPendingImages(STREAM_ID);
+      fixture.getWriter().discardPendingSnapshots(STREAM_ID);
       fixture.getStore().retainComponents(_ -> false);
       fixture.finishWrites();
 
@@ -325,12 +327,12 @@ class IncrementalSnapshotTest {
     }
   }
 
-  private static List<DiskImage.Layer> listLayers(ChainFixture fixture, long tick) {
+  private static List<DiskSnapshot.Layer> listLayers(ChainFixture fixture, long tick) {
     TransferMessage.Selector selector = new TransferMessage.Selector(STREAM_ID, tick, tick, null);
-    return requireNonNull(fixture.getStore().findSnapshot(selector)).listLayers();
+    return requireNonNull(fixture.getStore().findSnapshotNode(selector)).listLayers();
   }
 
-  private static void flipFirstByte(ChainFixture fixture, DiskImage.Layer layer)
+  private static void flipFirstByte(ChainFixture fixture, DiskSnapshot.Layer layer)
       throws IOException {
     try (StorageFile file =
         fixture.node.getStorage().open(layer.fileName(), Storage.AccessPattern.RANDOM)) {

@@ -1,6 +1,6 @@
 package io.bumpless.worker.transfer;
 
-import static io.bumpless.worker.snapshot.SnapshotImage.BLOCK_BYTES;
+import static io.bumpless.worker.snapshot.ReadableSnapshot.BLOCK_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bumpless.protocol.TransferMessage;
@@ -11,7 +11,7 @@ class BlockMapTest {
   private final BlockMap blocks = createMap(10, 2 * BLOCK_BYTES + 1, BLOCK_BYTES);
 
   @Test
-  void eachImageStartsANewBlockAndChunksHaveNoPadding() {
+  void eachSnapshotStartsANewBlockAndChunksHaveNoPadding() {
     assertThat(blocks.getBlockCount()).isEqualTo(5);
     assertThat(blocks.listParts(0, 2))
         .containsExactly(new BlockMap.Part(0, 0, 0, 10), new BlockMap.Part(1, 0, 10, BLOCK_BYTES));
@@ -41,7 +41,7 @@ class BlockMapTest {
   private static BlockMap createMap(long... sizesBytes) {
     return new BlockMap(
         LongStream.of(sizesBytes)
-            .mapToObj(sizeBytes -> new TransferMessage.Image(1, 1, sizeBytes))
+            .mapToObj(sizeBytes -> new TransferMessage.Snapshot(1, 1, sizeBytes))
             .toList());
   }
 }

@@ -11,7 +11,7 @@ import io.bumpless.protocol.StreamRoute;
 import io.bumpless.protocol.TransferMessage;
 import io.bumpless.runtime.Scheduler;
 import io.bumpless.runtime.simulation.SimulatedNetwork;
-import io.bumpless.worker.snapshot.SnapshotImage;
+import io.bumpless.worker.snapshot.ReadableSnapshot;
 import java.io.ByteArrayOutputStream;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,24 +27,24 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Copies of a running state, through the production client and server. */
 class DownloadTest {
   private static final long TICK = 100;
-  private static final int STATE_BYTES = 20 * SnapshotImage.BLOCK_BYTES + 5;
+  private static final int STATE_BYTES = 20 * ReadableSnapshot.BLOCK_BYTES + 5;
 
   /** Large enough to be read before the vote. */
-  private static final int LARGE_STATE_BYTES = 1100 * SnapshotImage.BLOCK_BYTES;
+  private static final int LARGE_STATE_BYTES = 1100 * ReadableSnapshot.BLOCK_BYTES;
 
   private final TransferFixture fixture = new TransferFixture(1);
   private final Map<String, Integer> sentBytesBySource = new TreeMap<>();
   private byte[] state = new byte[0];
 
   @Test
-  void readsOnlyFromTheNearestSourceAndClosesEveryImage() {
+  void readsOnlyFromTheNearestSourceAndClosesEverySnapshot() {
     setStates(STATE_BYTES);
 
     assertCompletes(startDownload(DESTINATION, ROUTE));
 
     assertThat(sentBytesBySource).containsExactly(Map.entry("a", STATE_BYTES));
     fixture.simulation.runFor(Duration.ofMillis(10));
-    assertThat(SOURCES).map(name -> fixture.getRole(name).closedImageCount).containsOnly(1);
+    assertThat(SOURCES).map(name -> fixture.getRole(name).closedSnapshotCount).containsOnly(1);
   }
 
   @Test
@@ -73,7 +73,7 @@ class DownloadTest {
 
   @Test
   void requestsNothingTwiceOnALinkThatNeedsSecondsForOneChunk() {
-    setStates(5 * SnapshotImage.BLOCK_BYTES);
+    setStates(5 * ReadableSnapshot.BLOCK_BYTES);
     fixture.network.setSendRate("a", 15_000);
 
     assertCompletes(
@@ -158,7 +158,7 @@ class DownloadTest {
 
     assertFails(startDownload(DESTINATION, afterResolution));
 
-    assertThat(SOURCES).map(name -> fixture.getRole(name).openedImageCount).containsOnly(0);
+    assertThat(SOURCES).map(name -> fixture.getRole(name).openedSnapshotCount).containsOnly(0);
   }
 
   @Test
@@ -170,7 +170,7 @@ class DownloadTest {
   }
 
   @Test
-  void destinationsThatWaitForOneTickShareAnImage() {
+  void destinationsThatWaitForOneTickShareASnapshot() {
     setStates(STATE_BYTES);
     SOURCES.forEach(name -> fixture.getRole(name).nextTick = TICK);
     List<RecordingSink> sinks =
@@ -181,21 +181,21 @@ class DownloadTest {
         name -> fixture.simulation.getNode(name).execute(fixture.getRole(name)::finishTick));
 
     sinks.forEach(this::assertCompletes);
-    assertThat(SOURCES).map(name -> fixture.getRole(name).openedImageCount).containsOnly(1);
+    assertThat(SOURCES).map(name -> fixture.getRole(name).openedSnapshotCount).containsOnly(1);
   }
 
   @Test
-  void sourceKeepsAnImageUntilItsDestinationFallsSilent() {
+  void sourceKeepsASnapshotUntilItsDestinationFallsSilent() {
     setStates(STATE_BYTES);
     fixture.network.addFilter((_, _, message) -> !(message instanceof TransferMessage.Chunk));
     startDownload(DESTINATION, ROUTE);
     fixture.simulation.runFor(Duration.ofSeconds(10));
-    assertThat(SOURCES).map(name -> fixture.getRole(name).closedImageCount).containsOnly(0);
+    assertThat(SOURCES).map(name -> fixture.getRole(name).closedSnapshotCount).containsOnly(0);
 
     fixture.crashNodes(DESTINATION);
     fixture.simulation.runFor(Duration.ofSeconds(6));
 
-    assertThat(SOURCES).map(name -> fixture.getRole(name).closedImageCount).containsOnly(1);
+    assertThat(SOURCES).map(name -> fixture.getRole(name).closedSnapshotCount).containsOnly(1);
   }
 
   private void setStates(int sizeBytes) {
@@ -221,7 +221,7 @@ class DownloadTest {
 
   private RecordingSink startDownload(String destination, StreamRoute route) {
     RecordingSink sink = new RecordingSink();
-    ImageClient client = fixture.getRole(destination).client;
+    SnapshotClient client = fixture.getRole(destination).client;
     fixture
         .simulation
         .getNode(destination)
@@ -243,18 +243,18 @@ class DownloadTest {
     return sink.outcomes;
   }
 
-  private static final class RecordingSink implements ImageSink {
+  private static final class RecordingSink implements SnapshotSink {
     final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     final List<Boolean> outcomes = new ArrayList<>();
 
     @Override
-    public Scheduler.Lane getLane() {
-      return Scheduler.Lane.BULK;
+    public Scheduler.Executor getExecutor() {
+      return Scheduler.Executor.BULK;
     }
 
     @Override
-    public void startImage(TransferMessage.Image image) {
-      assertThat(image.tick()).isEqualTo(TICK);
+    public void startSnapshot(TransferMessage.Snapshot snapshot) {
+      assertThat(snapshot.tick()).isEqualTo(TICK);
     }
 
     @Override

@@ -28,7 +28,7 @@ class PositionQueryTest {
       }
     }
     List<PositionQuery> results = new ArrayList<>();
-    ImageClient client = fixture.getRole(DESTINATION).client;
+    SnapshotClient client = fixture.getRole(DESTINATION).client;
 
     fixture
         .simulation

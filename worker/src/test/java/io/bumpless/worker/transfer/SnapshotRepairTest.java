@@ -8,7 +8,7 @@ import io.bumpless.protocol.TransferMessage;
 import io.bumpless.protocol.WorkerAssignment;
 import io.bumpless.worker.snapshot.CheckpointFile;
 import io.bumpless.worker.snapshot.CheckpointStore;
-import io.bumpless.worker.snapshot.ImageDigest;
+import io.bumpless.worker.snapshot.SnapshotDigest;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -27,14 +27,14 @@ class SnapshotRepairTest {
     fixture.crashNodes("a");
     storeSnapshot("b", new byte[] {1, 2, 4});
     storeSnapshot("c", expected);
-    ImageDigest digest = new ImageDigest();
+    SnapshotDigest digest = new SnapshotDigest();
     digest.addBlocks(expected, 0, expected.length);
     var selector = new TransferMessage.Selector(STREAM_ID, TICK, TICK, digest.getValue());
     TransferNode destination = fixture.getRole(DESTINATION);
     SnapshotRepair repair =
         new SnapshotRepair(
             destination.environment, destination.store, destination.client, () -> {});
-    var missing = List.of(List.of(new WorkerAssignment.StoredImage(selector, SOURCES)));
+    var missing = List.of(List.of(new WorkerAssignment.SavedStatePlan(selector, SOURCES)));
 
     for (String _ : SOURCES) {
       assertThat(destination.store.getTicks(STREAM_ID)).isEmpty();
@@ -47,20 +47,20 @@ class SnapshotRepairTest {
     fixture.simulation.runFor(Duration.ofMillis(1));
     CheckpointStore reloaded = fixture.getRole(DESTINATION).store;
     reloaded.load();
-    assertThat(reloaded.findImage(selector)).isNotNull();
+    assertThat(reloaded.findSnapshot(selector)).isNotNull();
   }
 
   @Test
-  void imageThatNoHolderHasDoesNotBlockItsGroup() throws IOException {
+  void snapshotThatNoHolderHasDoesNotBlockItsGroup() throws IOException {
     storeSnapshot("a", new byte[] {1, 2, 3});
     TransferNode destination = fixture.getRole(DESTINATION);
     SnapshotRepair repair =
         new SnapshotRepair(
             destination.environment, destination.store, destination.client, () -> {});
-    List<WorkerAssignment.StoredImage> group =
+    List<WorkerAssignment.SavedStatePlan> group =
         Stream.of(STREAM_ID - 1, STREAM_ID)
             .map(streamId -> new TransferMessage.Selector(streamId, TICK, TICK, null))
-            .map(selector -> new WorkerAssignment.StoredImage(selector, SOURCES))
+            .map(selector -> new WorkerAssignment.SavedStatePlan(selector, SOURCES))
             .toList();
 
     fixture.simulation.getNode(DESTINATION).execute(() -> repair.copySnapshots(List.of(group)));
@@ -72,7 +72,7 @@ class SnapshotRepairTest {
   private void storeSnapshot(String worker, byte[] bytes) throws IOException {
     TransferNode node = fixture.getRole(worker);
     CheckpointFile.Writer file = new CheckpointFile.Writer(node.environment);
-    file.startImage(STREAM_ID, TICK);
+    file.startSnapshot(STREAM_ID, TICK);
     file.writeBlocks(bytes, 0, bytes.length);
     node.store.addFile(file.finish());
   }

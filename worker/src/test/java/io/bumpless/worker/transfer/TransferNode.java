@@ -6,7 +6,7 @@ import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Role;
 import io.bumpless.worker.scheduling.Pacer;
 import io.bumpless.worker.snapshot.CheckpointStore;
-import io.bumpless.worker.snapshot.SnapshotImage;
+import io.bumpless.worker.snapshot.ReadableSnapshot;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -18,22 +18,22 @@ final class TransferNode implements Role, LiveStates {
   private static final long CHECK_INTERVAL_NS = 213_000_000;
 
   final Environment environment;
-  final ImageClient client;
+  final SnapshotClient client;
   final CheckpointStore store;
   byte[] state = new byte[0];
   long nextTick;
-  int openedImageCount;
-  int closedImageCount;
+  int openedSnapshotCount;
+  int closedSnapshotCount;
 
-  private final ImageServer server;
+  private final SnapshotServer server;
   private final List<Runnable> waitingRequests = new ArrayList<>();
 
   TransferNode(Environment environment) {
     this.environment = environment;
     Pacer pacer = new Pacer(environment.clock(), environment.scheduler());
     store = new CheckpointStore(environment);
-    client = new ImageClient(environment, pacer);
-    server = new ImageServer(environment, this, store, pacer);
+    client = new SnapshotClient(environment, pacer);
+    server = new SnapshotServer(environment, this, store, pacer);
   }
 
   /** Advances by one tick, and answers every waiting request. */
@@ -74,11 +74,12 @@ final class TransferNode implements Role, LiveStates {
   }
 
   @Override
-  public void requestImage(int streamId, long tick, Consumer<@Nullable SnapshotImage> onImage) {
+  public void requestSnapshot(
+      int streamId, long tick, Consumer<@Nullable ReadableSnapshot> onSnapshot) {
     Runnable answer =
         () -> {
-          openedImageCount++;
-          onImage.accept(new ArrayImage(streamId, tick));
+          openedSnapshotCount++;
+          onSnapshot.accept(new ArraySnapshot(streamId, tick));
         };
     if (tick < nextTick) {
       answer.run();
@@ -92,12 +93,12 @@ final class TransferNode implements Role, LiveStates {
     client.checkTimeouts(environment.clock().getMonotonicNs());
   }
 
-  private final class ArrayImage implements SnapshotImage {
+  private final class ArraySnapshot implements ReadableSnapshot {
     private final int streamId;
     private final long tick;
     private long releasedOffset;
 
-    ArrayImage(int streamId, long tick) {
+    ArraySnapshot(int streamId, long tick) {
       this.streamId = streamId;
       this.tick = tick;
     }
@@ -134,7 +135,7 @@ final class TransferNode implements Role, LiveStates {
     @Override
     public void close() {
       releasedOffset = Long.MAX_VALUE;
-      closedImageCount++;
+      closedSnapshotCount++;
     }
   }
 }

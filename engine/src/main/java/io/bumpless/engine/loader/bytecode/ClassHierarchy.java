@@ -12,15 +12,15 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Resolves the calls that an archive's classes inherit from the JDK. Thread-safe. */
+/** Resolves the calls that a JAR's classes inherit from the JDK. Thread-safe. */
 public final class ClassHierarchy {
   private record Declarations(List<String> supertypes, Set<String> signatures) {}
 
-  private final CodeArchive archive;
+  private final ClassFileSource source;
   private final Map<String, Optional<Declarations>> declarationsByClass = new ConcurrentHashMap<>();
 
-  public ClassHierarchy(CodeArchive archive) {
-    this.archive = archive;
+  public ClassHierarchy(ClassFileSource source) {
+    this.source = source;
   }
 
   public static List<String> getSupertypes(ClassModel model) {
@@ -30,7 +30,7 @@ public final class ClassHierarchy {
   }
 
   /**
-   * Returns the JDK method that a call of {@code method} may run, also if a class of the archive
+   * Returns the JDK method that a call of {@code method} may run, also if a class of the JAR
    * inherits it.
    */
   public Optional<MethodReference> findJdkMethod(MethodReference method) {
@@ -51,7 +51,7 @@ public final class ClassHierarchy {
     // No lock is held while a class is parsed, so a live step never waits for another thread.
     if (!declarationsByClass.containsKey(className)) {
       declarationsByClass.put(
-          className, archive.parseClass(className).map(ClassHierarchy::listDeclarations));
+          className, source.parseClass(className).map(ClassHierarchy::listDeclarations));
     }
     return declarationsByClass.getOrDefault(className, Optional.empty());
   }

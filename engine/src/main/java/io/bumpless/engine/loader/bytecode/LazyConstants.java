@@ -32,7 +32,7 @@ public final class LazyConstants {
    * Returns the methods that {@code model} calls only to compute its private lazy constants. Which
    * step does that differs between replicas. Other classes may call them for any purpose.
    */
-  public static Set<MethodReference> findFactories(ClassModel model, CodeArchive archive) {
+  public static Set<MethodReference> findFactories(ClassModel model, ClassFileSource source) {
     Set<MethodReference> factories = new HashSet<>();
     Set<MethodReference> otherCallees = new HashSet<>();
     for (MethodModel method : model.methods()) {
@@ -40,7 +40,7 @@ public final class LazyConstants {
       for (int index = 0; index < code.size(); index++) {
         boolean isFactoryCall =
             isLazyAssignment(code, index + 1)
-                && isPrivateConstant(model, archive, (FieldInstruction) code.get(index + 1));
+                && isPrivateConstant(model, source, (FieldInstruction) code.get(index + 1));
         (isFactoryCall ? factories : otherCallees)
             .addAll(MethodReference.findCallees(code.get(index)));
       }
@@ -61,30 +61,30 @@ public final class LazyConstants {
   }
 
   private static boolean isPrivateConstant(
-      ClassModel model, CodeArchive archive, FieldInstruction assignment) {
+      ClassModel model, ClassFileSource source, FieldInstruction assignment) {
     return assignment.owner().equals(model.thisClass())
         && model.fields().stream()
             .anyMatch(
                 field ->
                     field.fieldName().equals(assignment.name())
                         && field.flags().has(AccessFlag.PRIVATE))
-        && listNestmates(model, archive)
+        && listNestmates(model, source)
             .flatMap(nestmate -> nestmate.methods().stream())
             .allMatch(method -> isLazyConstant(listCodeOutsideInitializer(method), assignment));
   }
 
   /** Returns the classes that can access the private fields of {@code model}, including itself. */
-  private static Stream<ClassModel> listNestmates(ClassModel model, CodeArchive archive) {
+  private static Stream<ClassModel> listNestmates(ClassModel model, ClassFileSource source) {
     ClassModel host =
         model
             .findAttribute(Attributes.nestHost())
-            .flatMap(attribute -> archive.parseClass(attribute.nestHost().asInternalName()))
+            .flatMap(attribute -> source.parseClass(attribute.nestHost().asInternalName()))
             .orElse(model);
     return Stream.concat(
         Stream.of(host),
         host.findAttribute(Attributes.nestMembers()).stream()
             .flatMap(attribute -> attribute.nestMembers().stream())
-            .flatMap(member -> archive.parseClass(member.asInternalName()).stream()));
+            .flatMap(member -> source.parseClass(member.asInternalName()).stream()));
   }
 
   private static boolean isLazyAssignment(List<Instruction> code, int index) {

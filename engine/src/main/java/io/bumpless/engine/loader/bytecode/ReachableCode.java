@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
 public final class ReachableCode {
   private static final int MAX_REPORTED_VIOLATIONS = 5;
 
-  private final CodeArchive archive;
+  private final ClassFileSource source;
   private final List<String> rootClasses;
   private final Set<String> authorDomains;
   private final Map<String, ClassModel> classes = new LinkedHashMap<>();
@@ -52,8 +52,8 @@ public final class ReachableCode {
   private boolean constructsByReflection;
 
   /** Finds the code that instances of {@code rootClasses}, which are internal names, can use. */
-  public ReachableCode(CodeArchive archive, List<String> rootClasses) {
-    this.archive = archive;
+  public ReachableCode(ClassFileSource source, List<String> rootClasses) {
+    this.source = source;
     this.rootClasses = rootClasses;
     authorDomains = rootClasses.stream().map(ReachableCode::getDomain).collect(Collectors.toSet());
     listRootConstructors().forEach(this::addCallee);
@@ -166,7 +166,7 @@ public final class ReachableCode {
 
   /** Given only its class, the JDK creates and returns the constants of an enum. */
   private void addIfEnum(String className) {
-    if (archive
+    if (source
         .parseClass(className)
         .filter(model -> model.flags().has(AccessFlag.ENUM))
         .isPresent()) {
@@ -181,10 +181,10 @@ public final class ReachableCode {
   }
 
   private boolean isMissing(String className) {
-    return isExpectedInArchive(className) && addClass(className) == null;
+    return isExpectedInSource(className) && addClass(className) == null;
   }
 
-  private static boolean isExpectedInArchive(String className) {
+  private static boolean isExpectedInSource(String className) {
     return !className.startsWith("[") && !CallPolicy.isSharedClass(className);
   }
 
@@ -193,7 +193,7 @@ public final class ReachableCode {
     if (model != null) {
       return model;
     }
-    model = archive.parseClass(className).orElse(null);
+    model = source.parseClass(className).orElse(null);
     if (model == null) {
       return null;
     }

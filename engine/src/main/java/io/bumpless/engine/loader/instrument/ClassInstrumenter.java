@@ -2,8 +2,8 @@ package io.bumpless.engine.loader.instrument;
 
 import static java.lang.constant.ConstantDescs.MTD_void;
 
+import io.bumpless.engine.loader.bytecode.ClassFileSource;
 import io.bumpless.engine.loader.bytecode.ClassHierarchy;
-import io.bumpless.engine.loader.bytecode.CodeArchive;
 import io.bumpless.engine.loader.bytecode.LazyConstants;
 import io.bumpless.engine.loader.bytecode.MethodReference;
 import io.bumpless.engine.loader.support.ClassInitializers;
@@ -43,7 +43,7 @@ public final class ClassInstrumenter implements ClassTransform {
 
   public ClassInstrumenter(
       ClassModel model,
-      CodeArchive archive,
+      ClassFileSource source,
       ClassHierarchy hierarchy,
       JdkSubstitutions substitutions,
       Predicate<MethodModel> isUnmetered,
@@ -52,7 +52,7 @@ public final class ClassInstrumenter implements ClassTransform {
     this.substitutions = substitutions;
     this.isUnmetered = isUnmetered;
     this.compactsLargeMethods = compactsLargeMethods;
-    lazyFactories = LazyConstants.findFactories(model, archive);
+    lazyFactories = LazyConstants.findFactories(model, source);
     this.hierarchy = hierarchy;
     bridges = new MethodReferenceBridges(model);
   }

@@ -1,8 +1,8 @@
 package io.bumpless.engine.loader.instrument;
 
 import io.bumpless.engine.loader.bytecode.CallPolicy;
+import io.bumpless.engine.loader.bytecode.ClassFileSource;
 import io.bumpless.engine.loader.bytecode.ClassHierarchy;
-import io.bumpless.engine.loader.bytecode.CodeArchive;
 import io.bumpless.engine.loader.bytecode.MethodReference;
 import io.bumpless.engine.loader.bytecode.ReachableCode;
 import io.bumpless.engine.loader.support.DeterministicCalls;
@@ -24,9 +24,9 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The class files of one archive, instrumented for one semantics version. Thread-safe. */
+/** The class files of one JAR, instrumented for one semantics version. Thread-safe. */
 public final class InstrumentedCode {
-  private final CodeArchive archive;
+  private final ClassFileSource source;
   private final ClassHierarchy hierarchy;
   private final JdkSubstitutions substitutions;
   private final Supplier<Predicate<MethodModel>> unmeteredPredicates;
@@ -34,15 +34,15 @@ public final class InstrumentedCode {
   private final Map<String, byte[]> classesByName = new ConcurrentHashMap<>();
 
   /** {@code rootClasses} are the internal names of the classes that the engine instantiates. */
-  public InstrumentedCode(CodeArchive archive, List<String> rootClasses, int semanticsVersion) {
-    this.archive = archive;
-    hierarchy = new ClassHierarchy(archive);
+  public InstrumentedCode(ClassFileSource source, List<String> rootClasses, int semanticsVersion) {
+    this.source = source;
+    hierarchy = new ClassHierarchy(source);
     substitutions = JdkSubstitutions.getInstance(semanticsVersion);
     if (SemanticsChange.CALL_GRAPH_METERING.isIn(semanticsVersion)) {
-      Set<MethodReference> unmetered = findUnmeteredMethods(archive, rootClasses);
+      Set<MethodReference> unmetered = findUnmeteredMethods(source, rootClasses);
       unmeteredPredicates = () -> method -> unmetered.contains(MethodReference.of(method));
     } else {
-      unmeteredPredicates = () -> new LeafMetering(archive)::isUnmetered;
+      unmeteredPredicates = () -> new LeafMetering(source)::isUnmetered;
     }
     ClassHierarchyResolver resolver =
         ClassHierarchyResolver.ofResourceParsing(
@@ -51,7 +51,7 @@ public final class InstrumentedCode {
                   return CallPolicy.isSharedClass(name) ? null : openEntry(name + ".class");
                 })
             .orElse(ClassHierarchyResolver.ofClassLoading(Meter.class.getClassLoader()))
-            // A library may name classes of optional dependencies that the archive omits.
+            // A library may name classes of optional dependencies that the JAR omits.
             .orElse(_ -> ClassHierarchyInfo.ofClass(ConstantDescs.CD_Object))
             .cached(ConcurrentHashMap::new);
     classFile =
@@ -67,7 +67,7 @@ public final class InstrumentedCode {
     // No lock, so that a live step never waits for a low-priority thread to instrument.
     byte[] instrumented = classesByName.get(name);
     if (instrumented == null) {
-      byte[] original = archive.readEntry(name.replace('.', '/') + ".class");
+      byte[] original = source.readEntry(name.replace('.', '/') + ".class");
       if (original == null) {
         throw new ClassNotFoundException(name + " is not in the component's JAR");
       }
@@ -77,16 +77,16 @@ public final class InstrumentedCode {
     return instrumented;
   }
 
-  /** Returns null if the archive has no entry at {@code path}. */
+  /** Returns null if the JAR has no entry at {@code path}. */
   public @Nullable InputStream openEntry(String path) {
-    byte[] content = archive.readEntry(path);
+    byte[] content = source.readEntry(path);
     return content == null ? null : new ByteArrayInputStream(content);
   }
 
   private static Set<MethodReference> findUnmeteredMethods(
-      CodeArchive archive, List<String> rootClasses) {
+      ClassFileSource source, List<String> rootClasses) {
     try {
-      return CallGraphMetering.findUnmeteredMethods(new ReachableCode(archive, rootClasses));
+      return CallGraphMetering.findUnmeteredMethods(new ReachableCode(source, rootClasses));
     } catch (IllegalArgumentException _) {
       // A class file is malformed, which refuses only the types that use it.
       return Set.of();
@@ -114,7 +114,7 @@ public final class InstrumentedCode {
         model,
         new ClassInstrumenter(
                 model,
-                archive,
+                source,
                 hierarchy,
                 substitutions,
                 unmeteredPredicates.get(),

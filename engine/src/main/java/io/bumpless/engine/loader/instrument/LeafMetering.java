@@ -1,7 +1,7 @@
 package io.bumpless.engine.loader.instrument;
 
 import io.bumpless.engine.loader.bytecode.CallPolicy;
-import io.bumpless.engine.loader.bytecode.CodeArchive;
+import io.bumpless.engine.loader.bytecode.ClassFileSource;
 import io.bumpless.engine.loader.bytecode.ControlFlow;
 import io.bumpless.engine.loader.bytecode.MethodReference;
 import java.lang.classfile.CodeElement;
@@ -25,11 +25,11 @@ final class LeafMetering {
 
   private static final int UNBOUNDED = MAX_INSTRUCTION_COUNT + 1;
 
-  private final CodeArchive archive;
+  private final ClassFileSource source;
   private final Map<MethodReference, Integer> instructionCounts = new HashMap<>();
 
-  LeafMetering(CodeArchive archive) {
-    this.archive = archive;
+  LeafMetering(ClassFileSource source) {
+    this.source = source;
   }
 
   boolean isUnmetered(MethodModel method) {
@@ -69,7 +69,7 @@ final class LeafMetering {
     if (CallPolicy.isValueOperation(callee)) {
       return hasOnlyValueParameters(call.typeSymbol()) ? 0 : UNBOUNDED;
     }
-    return archive.parseClass(callee.owner()).stream()
+    return source.parseClass(callee.owner()).stream()
         .flatMap(model -> model.methods().stream())
         .filter(
             method ->

@@ -116,9 +116,7 @@ final class TypeMutability {
     return limitTaint(hasImmutableElements ? Taint.SHALLOW : Taint.DEEP, field.fieldTypeSymbol());
   }
 
-  /**
-   * Returns true if {@code className} is, extends or implements {@code ancestor} in the archive.
-   */
+  /** Returns true if {@code className} is, extends or implements {@code ancestor} in the JAR. */
   private boolean isSubtype(String className, String ancestor) {
     ClassModel model = classes.get(className);
     return className.equals(ancestor)
@@ -159,7 +157,7 @@ final class TypeMutability {
       return List.of("java/lang/Object", "java/lang/Enum", "java/lang/Record", "java/lang/Number")
           .contains(className);
     }
-    // A lambda that implements an interface has no class in the archive.
+    // A lambda that implements an interface has no class in the JAR.
     return !model.flags().has(AccessFlag.INTERFACE)
         && model.fields().stream()
             .filter(field -> !field.flags().has(AccessFlag.STATIC))

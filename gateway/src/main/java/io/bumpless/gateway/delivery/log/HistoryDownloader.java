@@ -146,7 +146,7 @@ final class HistoryDownloader {
   private boolean hasBetterSource(String peer, ResultRepair repair, FetchedResults results) {
     long firstInputTick = getSource(peer).firstInputTick;
     return results.blocks().stream()
-            .anyMatch(block -> !block.isVacant() && block.firstTick() < firstInputTick)
+            .anyMatch(block -> !block.isInactive() && block.firstTick() < firstInputTick)
         && getSource(chooseSource(List.of(repair)).orElse(peer)).firstInputTick < firstInputTick;
   }
 

@@ -27,7 +27,7 @@ final class InputCoverage {
     page.records().forEach(each -> recordsByEndTick.put(each.getEndTick(), each));
     TickRanges missing = new TickRanges();
     for (ResultBlock block : page.results().blocks()) {
-      for (long tick = block.firstTick(); tick < block.endTick() && !block.isVacant(); ) {
+      for (long tick = block.firstTick(); tick < block.endTick() && !block.isInactive(); ) {
         Map.Entry<Long, SealRecord> next = recordsByEndTick.higherEntry(tick);
         long endTick = block.ticks().size() == 1 ? block.endTick() : tick + 1;
         if (next == null || next.getValue().tick() > tick) {

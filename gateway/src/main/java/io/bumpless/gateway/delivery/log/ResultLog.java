@@ -85,7 +85,7 @@ public final class ResultLog {
 
   /** Sets the size that the disk has room for, which applies beside the retention's own limit. */
   public void setDiskLimit(long limitBytes) {
-    scheduler.execute(Scheduler.Lane.DISK, () -> store.setDiskLimit(limitBytes), () -> {});
+    scheduler.execute(Scheduler.Executor.DISK, () -> store.setDiskLimit(limitBytes), () -> {});
   }
 
   /** Returns false while the disk is too far behind for more results to be added. */
@@ -140,8 +140,8 @@ public final class ResultLog {
   }
 
   /** Records that the group has no substations or links in a range of ticks. */
-  public void addVacantRange(int groupId, long firstTick, long endTick) {
-    addMissingTicks(ResultBlock.createVacant(groupId, firstTick, endTick), localBlocks);
+  public void addInactiveRange(int groupId, long firstTick, long endTick) {
+    addMissingTicks(ResultBlock.createInactive(groupId, firstTick, endTick), localBlocks);
   }
 
   /** Adds the ticks of a peer's block that this log lacks. */
@@ -176,7 +176,7 @@ public final class ResultLog {
     long firstTick = firstRetainedTick;
     waitingBlocks = List.of();
     scheduler.submit(
-        Scheduler.Lane.DISK,
+        Scheduler.Executor.DISK,
         () -> {
           store.appendBlocks(Origin.LOCAL, local);
           store.appendBlocks(Origin.PEER, fetched);
@@ -202,7 +202,7 @@ public final class ResultLog {
     record Outcome<T>(T value, List<ResultPage.LostRange> lostRanges) {}
     List<ResultBlock> unwrittenBlocks = copyUnwrittenBlocks(range.groupId());
     scheduler.submit(
-        Scheduler.Lane.DISK,
+        Scheduler.Executor.DISK,
         () -> {
           ResultPage page = store.readPage(range, unwrittenBlocks);
           return new Outcome<>(converter.apply(page.blocks), page.lostRanges);

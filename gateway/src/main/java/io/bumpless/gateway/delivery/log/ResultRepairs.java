@@ -38,7 +38,7 @@ public final class ResultRepairs {
       assigned.put(group.groupId(), getRepair(group.groupId(), group.gateways()));
     }
     for (GatewayAssignment.EndedGroup group : assignment.endedGroups()) {
-      log.addVacantRange(group.groupId(), group.endTick(), Long.MAX_VALUE);
+      log.addInactiveRange(group.groupId(), group.endTick(), Long.MAX_VALUE);
       ResultRepair repair = getRepair(group.groupId(), group.gateways());
       repair.historyEndTick = group.endTick();
 

@@ -139,10 +139,10 @@ final class Segment {
     ticksByGroupId
         .computeIfAbsent(location.groupId(), _ -> new TickRanges())
         .addRange(location.firstTick(), location.endTick());
-    if (!location.isVacant()) {
+    if (!location.isInactive()) {
       oldestTick = Math.min(oldestTick, location.firstTick());
     }
     newestTick =
-        Math.max(newestTick, location.isVacant() ? location.firstTick() : location.endTick() - 1);
+        Math.max(newestTick, location.isInactive() ? location.firstTick() : location.endTick() - 1);
   }
 }

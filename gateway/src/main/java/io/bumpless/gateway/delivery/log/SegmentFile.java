@@ -23,7 +23,7 @@ final class SegmentFile implements Closeable {
 
   /** Where a block is, and which ticks it holds. */
   record BlockLocation(
-      int groupId, long firstTick, long endTick, boolean isVacant, long position) {}
+      int groupId, long firstTick, long endTick, boolean isInactive, long position) {}
 
   private sealed interface Content {}
 
@@ -128,7 +128,7 @@ final class SegmentFile implements Closeable {
 
   private static BlockLocation locateBlock(ResultBlock block, long position) {
     return new BlockLocation(
-        block.groupId(), block.firstTick(), block.endTick(), block.isVacant(), position);
+        block.groupId(), block.firstTick(), block.endTick(), block.isInactive(), position);
   }
 
   private @Nullable Content decodeFrame(@Nullable ByteBuffer frame) {

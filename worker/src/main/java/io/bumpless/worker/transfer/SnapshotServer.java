@@ -6,8 +6,8 @@ import io.bumpless.runtime.Scheduler;
 import io.bumpless.runtime.Transport;
 import io.bumpless.worker.scheduling.Pacer;
 import io.bumpless.worker.snapshot.CheckpointStore;
-import io.bumpless.worker.snapshot.DiskImage;
-import io.bumpless.worker.snapshot.SnapshotImage;
+import io.bumpless.worker.snapshot.DiskSnapshot;
+import io.bumpless.worker.snapshot.ReadableSnapshot;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,12 +15,12 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /** The source side of transfers, from running replicas and from disk. */
-public final class ImageServer {
+public final class SnapshotServer {
 
   /** A transfer without a request for this long has lost its destination, and is freed. */
   private static final long IDLE_TIMEOUT_NS = 5_000_000_000L;
 
-  private static final int MAX_PAGE_IMAGE_COUNT = 1024;
+  private static final int MAX_PAGE_SNAPSHOT_COUNT = 1024;
 
   private record LiveKey(List<Integer> streamIds, long generation, long tick) {}
 
@@ -31,7 +31,7 @@ public final class ImageServer {
   private final Map<Long, Upload.Reader> readers = new LinkedHashMap<>();
   private final Map<LiveKey, Upload> waitingUploads = new HashMap<>();
 
-  public ImageServer(
+  public SnapshotServer(
       Environment environment, LiveStates liveStates, CheckpointStore store, Pacer pacer) {
     this.environment = environment;
     this.liveStates = liveStates;
@@ -91,8 +91,8 @@ public final class ImageServer {
       case TransferMessage.OpenArchived open -> openArchived(sender, open);
       case TransferMessage.ListArchive list ->
           pacer.submit(
-              Scheduler.Lane.DISK,
-              () -> store.getArchive().listArchivedImages(list, MAX_PAGE_IMAGE_COUNT),
+              Scheduler.Executor.DISK,
+              () -> store.getArchive().listArchivedSnapshots(list, MAX_PAGE_SNAPSHOT_COUNT),
               page -> sendReply(sender, page));
       case TransferMessage.KeepOpen _, TransferMessage.ReadBlocks _ ->
           sendReply(sender, new TransferMessage.Refused(request.transferId()));
@@ -123,44 +123,50 @@ public final class ImageServer {
       return;
     }
     Upload upload =
-        new Upload(environment, pacer, Scheduler.Lane.BULK, streamIds.size(), List.of());
+        new Upload(environment, pacer, Scheduler.Executor.BULK, streamIds.size(), List.of());
     waitingUploads.put(key, upload);
     addReader(upload, sender, request);
     for (int index = 0; index < streamIds.size() && !upload.isClosed(); index++) {
-      int imageIndex = index;
-      liveStates.requestImage(
-          streamIds.get(index), request.tick(), image -> upload.setImage(imageIndex, image));
+      int snapshotIndex = index;
+      liveStates.requestSnapshot(
+          streamIds.get(index),
+          request.tick(),
+          snapshot -> upload.setSnapshot(snapshotIndex, snapshot));
     }
   }
 
   private void openStored(String sender, TransferMessage.OpenStored request) {
-    List<DiskImage> images =
+    List<DiskSnapshot> snapshots =
         request.selectors().stream()
-            .flatMap(selector -> Stream.ofNullable(store.findImage(selector)))
+            .flatMap(selector -> Stream.ofNullable(store.findSnapshot(selector)))
             .toList();
-    openFiles(sender, request, images);
+    openFiles(sender, request, snapshots);
   }
 
   private void openArchived(String sender, TransferMessage.OpenArchived request) {
     pacer.submit(
-        Scheduler.Lane.DISK,
-        () -> store.getArchive().findArchivedImages(request.images()),
-        images -> {
+        Scheduler.Executor.DISK,
+        () -> store.getArchive().findArchivedSnapshots(request.snapshots()),
+        snapshots -> {
           if (!readers.containsKey(request.transferId())) {
-            openFiles(sender, request, images);
+            openFiles(sender, request, snapshots);
           }
         });
   }
 
-  private void handleUnreadable(SnapshotImage image) {
-    store.revokeUnreadable(image);
+  private void handleUnreadable(ReadableSnapshot snapshot) {
+    store.revokeUnreadable(snapshot);
     environment
         .scheduler()
-        .execute(Scheduler.Lane.DISK, () -> store.getArchive().excludeUnreadable(image), () -> {});
+        .execute(
+            Scheduler.Executor.DISK,
+            () -> store.getArchive().excludeUnreadable(snapshot),
+            () -> {});
   }
 
-  private void openFiles(String sender, TransferMessage.Request request, List<DiskImage> images) {
-    if (images.isEmpty()) {
+  private void openFiles(
+      String sender, TransferMessage.Request request, List<DiskSnapshot> snapshots) {
+    if (snapshots.isEmpty()) {
       sendReply(sender, new TransferMessage.Refused(request.transferId()));
       return;
     }
@@ -169,13 +175,13 @@ public final class ImageServer {
             environment,
             pacer,
             sender.equals(environment.nodeName())
-                ? Scheduler.Lane.RESTORE_READ
-                : Scheduler.Lane.DISK,
-            images.size(),
-            images.stream().map(DiskImage::getDigest).toList());
+                ? Scheduler.Executor.RESTORE_READ
+                : Scheduler.Executor.DISK,
+            snapshots.size(),
+            snapshots.stream().map(DiskSnapshot::getDigest).toList());
     addReader(upload, sender, request);
-    for (int index = 0; index < images.size(); index++) {
-      upload.setImage(index, images.get(index));
+    for (int index = 0; index < snapshots.size(); index++) {
+      upload.setSnapshot(index, snapshots.get(index));
     }
   }
 

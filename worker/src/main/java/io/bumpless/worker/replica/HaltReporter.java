@@ -9,14 +9,14 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What a dispute needs of a replica with a {@link WorkerAssignment.Halt}. */
-public final class HaltEvidence {
+public final class HaltReporter {
   private final Replica replica;
   private final CheckpointWriter writer;
 
   /** The tick of the snapshot that a dispute has taken of the current state, or 0. */
   private long snapshotTick;
 
-  HaltEvidence(Replica replica, CheckpointWriter writer) {
+  HaltReporter(Replica replica, CheckpointWriter writer) {
     this.replica = replica;
     this.writer = writer;
   }
@@ -30,7 +30,7 @@ public final class HaltEvidence {
     if (halt.needsSnapshot()
         && !(halt.tick() == halt.candidateTick()
             && writer.hasSnapshot(replica.getStreamId(), halt.tick()))) {
-      writer.write(replica.openImage());
+      writer.write(replica.openSnapshot());
       snapshotTick = halt.tick();
     }
   }

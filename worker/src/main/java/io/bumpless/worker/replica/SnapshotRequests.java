@@ -1,14 +1,14 @@
 package io.bumpless.worker.replica;
 
-import io.bumpless.worker.snapshot.SnapshotImage;
+import io.bumpless.worker.snapshot.ReadableSnapshot;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The ticks after which peers wait for an image of one replica. */
-public final class ImageRequests {
-  private record Request(long tick, Consumer<@Nullable SnapshotImage> onImage) {}
+/** The ticks after which peers wait for a snapshot of one replica. */
+public final class SnapshotRequests {
+  private record Request(long tick, Consumer<@Nullable ReadableSnapshot> onSnapshot) {}
 
   /** A peer repeats its attempts while this replica is stalled. */
   private static final int MAX_REQUEST_COUNT = 16;
@@ -17,7 +17,7 @@ public final class ImageRequests {
   private List<Request> requests = List.of();
   private long firstTick = Long.MAX_VALUE;
 
-  ImageRequests(Replica replica) {
+  SnapshotRequests(Replica replica) {
     this.replica = replica;
   }
 
@@ -27,18 +27,19 @@ public final class ImageRequests {
   }
 
   /**
-   * Passes the image after {@code tick} to {@code onImage}, or null if the replica will not have
-   * that state.
+   * Passes the snapshot after {@code tick} to {@code onSnapshot}, or null if the replica will not
+   * have that state.
    */
-  public void addRequest(long tick, Consumer<@Nullable SnapshotImage> onImage) {
+  public void addRequest(long tick, Consumer<@Nullable ReadableSnapshot> onSnapshot) {
     if (replica.getState() == null) {
-      onImage.accept(null);
+      onSnapshot.accept(null);
     } else if (!replica.isStepping() && tick < replica.getNextTick()) {
-      onImage.accept(replica.hasStateAfter(tick) ? replica.openImage() : null);
+      onSnapshot.accept(replica.hasStateAfter(tick) ? replica.openSnapshot() : null);
     } else if (requests.size() == MAX_REQUEST_COUNT) {
-      onImage.accept(null);
+      onSnapshot.accept(null);
     } else {
-      requests = Stream.concat(requests.stream(), Stream.of(new Request(tick, onImage))).toList();
+      requests =
+          Stream.concat(requests.stream(), Stream.of(new Request(tick, onSnapshot))).toList();
       firstTick = Math.min(firstTick, tick);
       replica.observeTicksIfNeeded();
     }
@@ -46,12 +47,12 @@ public final class ImageRequests {
 
   void serveDueRequests(long steppedTick) {
     if (steppedTick >= firstTick) {
-      takeRequests().forEach(request -> addRequest(request.tick(), request.onImage()));
+      takeRequests().forEach(request -> addRequest(request.tick(), request.onSnapshot()));
     }
   }
 
   void refuseAll() {
-    takeRequests().forEach(request -> request.onImage().accept(null));
+    takeRequests().forEach(request -> request.onSnapshot().accept(null));
   }
 
   private List<Request> takeRequests() {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param entries the consecutive entries after the snapshot
  */
-public record RaftImage(long term, @Nullable Snapshot snapshot, List<Entry> entries) {
+public record RaftState(long term, @Nullable Snapshot snapshot, List<Entry> entries) {
 
   /** The manager's state after the entry at {@code index}. */
   public record Snapshot(long term, long index, byte[] state) {}
@@ -21,8 +21,8 @@ public record RaftImage(long term, @Nullable Snapshot snapshot, List<Entry> entr
   /** A log entry; {@code encoded} is Ratis's {@code LogEntryProto}. */
   public record Entry(long term, long index, byte[] encoded) {}
 
-  RaftImage withTerm(long newTerm) {
-    return new RaftImage(newTerm, snapshot, entries);
+  RaftState withTerm(long newTerm) {
+    return new RaftState(newTerm, snapshot, entries);
   }
 
   TermIndex getLogEnd() {

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The class files and resources of component code. */
 @FunctionalInterface
-public interface CodeArchive {
+public interface ClassFileSource {
   /** Returns the content of the entry at {@code path}, or null if there is none. */
   byte @Nullable [] readEntry(String path);
 
@@ -21,9 +21,9 @@ public interface CodeArchive {
   }
 
   /** Returns a view of the runtime's own class path. */
-  static CodeArchive openClassPath() {
+  static ClassFileSource openClassPath() {
     return path -> {
-      try (InputStream input = CodeArchive.class.getResourceAsStream("/" + path)) {
+      try (InputStream input = ClassFileSource.class.getResourceAsStream("/" + path)) {
         return input == null ? null : input.readAllBytes();
       } catch (IOException e) {
         // A failure of this machine, which must not become a deterministic step failure.

@@ -24,7 +24,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** What the nodes that follow the newest assignment report against replicas. */
-public final class Evidence {
+public final class ReportIndex {
   public final Layout layout;
   public final Observation observation;
   public final SnapshotVote snapshots;
@@ -38,7 +38,7 @@ public final class Evidence {
 
   private final Set<SilentGateways.Link> silentLinks;
 
-  Evidence(Layout layout, Observation observation, Set<SilentGateways.Link> silentLinks) {
+  ReportIndex(Layout layout, Observation observation, Set<SilentGateways.Link> silentLinks) {
     this.silentLinks = silentLinks;
     this.layout = layout;
     this.observation = observation;
@@ -207,11 +207,11 @@ public final class Evidence {
   }
 
   /** Returns true if a holder that is up has the state from which {@code component} replays. */
-  public boolean hasBaseImage(DeployedComponent component) {
-    TransferMessage.Selector image = layout.findBaseImage(component);
-    return image == null
-        || snapshots.getDigests(image.streamId(), image.minTick()).values().stream()
-            .anyMatch(image::acceptsDigest);
+  public boolean hasBaseSnapshot(DeployedComponent component) {
+    TransferMessage.Selector snapshot = layout.findBaseSnapshot(component);
+    return snapshot == null
+        || snapshots.getDigests(snapshot.streamId(), snapshot.minTick()).values().stream()
+            .anyMatch(snapshot::acceptsDigest);
   }
 
   /**

@@ -1,19 +1,19 @@
 package io.bumpless.worker.snapshot;
 
 /**
- * The digest by which replicas and cuts identify an image: a hash of the CRC-32C of each of its
+ * The digest by which replicas and cuts identify a snapshot: a hash of the CRC-32C of each of its
  * blocks.
  */
-public final class ImageDigest {
+public final class SnapshotDigest {
   private int value = 1;
 
   static int computeValue(int[] blockChecksums) {
-    ImageDigest digest = new ImageDigest();
+    SnapshotDigest digest = new SnapshotDigest();
     digest.addBlockChecksums(blockChecksums);
     return digest.value;
   }
 
-  /** Adds whole blocks, or the rest, of the image. */
+  /** Adds whole blocks, or the rest, of the snapshot. */
   public void addBlocks(byte[] bytes, int offset, int length) {
     addBlockChecksums(Checksums.computeBlockChecksums(bytes, offset, length));
   }

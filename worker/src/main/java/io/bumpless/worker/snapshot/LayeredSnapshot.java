@@ -8,20 +8,21 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A whole image with a chain of deltas on top. It has the bytes of the newest one's image. */
-final class LayeredImage implements DiskImage {
+/** A whole snapshot with a chain of deltas on top. It has the bytes as of the newest delta. */
+final class LayeredSnapshot implements DiskSnapshot {
   /** The open layers, which allocate a block each. */
   private record Readers(BlockReader base, List<DeltaReader> deltas) {}
 
-  private final List<CheckpointFile.Image> layers;
+  private final List<CheckpointFile.Snapshot> layers;
   private final CheckpointFile.Extent newest;
   private final long[] sectionOffsets;
   private final long[] baseSectionOffsets;
   private @Nullable Readers readers;
   private int lastReadIndex;
 
-  LayeredImage(Storage storage, List<Layer> storedLayers) {
-    layers = storedLayers.stream().map(layer -> new CheckpointFile.Image(storage, layer)).toList();
+  LayeredSnapshot(Storage storage, List<Layer> storedLayers) {
+    layers =
+        storedLayers.stream().map(layer -> new CheckpointFile.Snapshot(storage, layer)).toList();
     newest = storedLayers.getLast().extent();
     sectionOffsets = Delta.computeOffsets(getDelta(layers.getLast()).sectionSizes());
     baseSectionOffsets = Delta.computeOffsets(getDelta(layers.get(1)).parentSectionSizes());
@@ -73,7 +74,7 @@ final class LayeredImage implements DiskImage {
   @Override
   public void close() throws IOException {
     readers = null;
-    for (CheckpointFile.Image layer : layers) {
+    for (CheckpointFile.Snapshot layer : layers) {
       layer.close();
     }
   }
@@ -101,7 +102,7 @@ final class LayeredImage implements DiskImage {
   private Readers openReaders() {
     if (readers == null) {
       List<DeltaReader> deltas = new ArrayList<>();
-      for (CheckpointFile.Image layer : layers.subList(1, layers.size())) {
+      for (CheckpointFile.Snapshot layer : layers.subList(1, layers.size())) {
         deltas.add(new DeltaReader(layer, getDelta(layer)));
       }
       readers = new Readers(new BlockReader(layers.getFirst()), deltas);
@@ -109,7 +110,7 @@ final class LayeredImage implements DiskImage {
     return readers;
   }
 
-  private static Delta getDelta(CheckpointFile.Image layer) {
+  private static Delta getDelta(CheckpointFile.Snapshot layer) {
     return requireNonNull(layer.getLastReadLayer().extent().delta());
   }
 }

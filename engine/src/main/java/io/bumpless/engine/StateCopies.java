@@ -3,29 +3,30 @@ package io.bumpless.engine;
 import java.nio.ByteBuffer;
 
 /**
- * Copies a {@link State} without pacing, and converts a small one to and from an image on the heap.
+ * Copies a {@link State} without pacing, and converts a small one to and from a snapshot on the
+ * heap.
  */
-public final class StateImages {
+public final class StateCopies {
   private static final int COPY_BYTES = 1 << 20;
 
-  private StateImages() {}
+  private StateCopies() {}
 
-  public static byte[] copyImage(State state) {
+  public static byte[] copyToBytes(State state) {
     try (Snapshot snapshot = state.openSnapshot()) {
-      byte[] image = new byte[Math.toIntExact(snapshot.getSizeBytes())];
-      snapshot.read(0, ByteBuffer.wrap(image));
-      return image;
+      byte[] bytes = new byte[Math.toIntExact(snapshot.getSizeBytes())];
+      snapshot.read(0, ByteBuffer.wrap(bytes));
+      return bytes;
     }
   }
 
   /**
-   * Returns the state of {@code image}.
+   * Returns the state of {@code bytes}.
    *
-   * @throws ComponentException if the image is invalid
+   * @throws ComponentException if the snapshot is invalid
    */
-  public static State restoreState(byte[] image) {
-    try (StateBuilder builder = State.restore(image.length)) {
-      builder.write(ByteBuffer.wrap(image));
+  public static State restoreState(byte[] bytes) {
+    try (StateBuilder builder = State.restore(bytes.length)) {
+      builder.write(ByteBuffer.wrap(bytes));
       return builder.finish();
     }
   }

@@ -1,6 +1,6 @@
 package io.bumpless.manager.dispute;
 
-import io.bumpless.manager.maintenance.Evidence;
+import io.bumpless.manager.maintenance.ReportIndex;
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.Hosting;
 import io.bumpless.protocol.ReplicaHistory;
@@ -15,7 +15,7 @@ import java.util.Map;
  * @param digests by worker, those of the candidates
  * @param histories by worker
  */
-record ComponentEvidence(
+record HaltReports(
     int streamId,
     Hosting hosting,
     List<Inputs> revisions,
@@ -26,20 +26,19 @@ record ComponentEvidence(
   /** The streams that a revision reads from {@code firstTick} on. */
   record Inputs(long firstTick, List<Integer> streamIds) {}
 
-  static ComponentEvidence collect(
-      Evidence evidence, DeployedComponent component, long candidateTick) {
-    return new ComponentEvidence(
+  static HaltReports collect(ReportIndex reports, DeployedComponent component, long candidateTick) {
+    return new HaltReports(
         component.streamId(),
-        evidence.getOverlapHosting(component),
+        reports.getOverlapHosting(component),
         component.revisions().stream()
             .map(
                 revision ->
                     new Inputs(
-                        evidence.getDeployment().getActivationTick(revision.epoch()),
+                        reports.getDeployment().getActivationTick(revision.epoch()),
                         revision.inputStreamIds()))
             .toList(),
-        evidence.snapshots.getDigests(component.streamId(), candidateTick),
-        evidence.getHistories(component.streamId()),
-        evidence.getDeliveries(component));
+        reports.snapshots.getDigests(component.streamId(), candidateTick),
+        reports.getHistories(component.streamId()),
+        reports.getDeliveries(component));
   }
 }

@@ -2,10 +2,10 @@ package io.bumpless.worker.snapshot;
 
 import java.io.IOException;
 
-/** The bytes of one component's state after one tick, in memory or on disk, for one lane. */
-public interface SnapshotImage {
+/** The bytes of one component's state after one tick, in memory or on disk, for one executor. */
+public interface ReadableSnapshot {
 
-  /** Reads start at multiples of this, and end at one or at the end of the image. */
+  /** Reads start at multiples of this, and end at one or at the end of the snapshot. */
   int BLOCK_BYTES = 64 * 1024;
 
   int getStreamId();

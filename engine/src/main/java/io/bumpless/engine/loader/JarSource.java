@@ -1,6 +1,6 @@
 package io.bumpless.engine.loader;
 
-import io.bumpless.engine.loader.bytecode.CodeArchive;
+import io.bumpless.engine.loader.bytecode.ClassFileSource;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * A JAR in memory, so that no file stays open. An entry is inflated onto the heap at its first use;
  * most of a large JAR is never used. Thread-safe.
  */
-final class JarArchive implements CodeArchive {
+final class JarSource implements ClassFileSource {
   private static final int MAX_ENTRY_BYTES = 64 << 20;
 
   private record Location(int offset, long unpackedBytes) {}
@@ -30,7 +30,7 @@ final class JarArchive implements CodeArchive {
    *
    * @throws CodeRefusedException if it is not a JAR or is too large
    */
-  JarArchive(ByteBuffer jar) {
+  JarSource(ByteBuffer jar) {
     this.jar = jar;
     try (JarScanner scanner = new JarScanner(openStream(0))) {
       int offset = 0;

@@ -18,13 +18,11 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 
-/**
- * Reads and writes state images on workers. A chunk of the API crosses the relay in smaller parts.
- */
-final class WorkerImages {
+/** Reads and writes snapshots on workers. A chunk of the API crosses the relay in smaller parts. */
+final class WorkerSnapshots {
   private final StateRelay relay;
 
-  WorkerImages(StateRelay relay) {
+  WorkerSnapshots(StateRelay relay) {
     this.relay = relay;
   }
 
@@ -100,10 +98,10 @@ final class WorkerImages {
     chunk.get(part);
     return relay
         .sendOperation(
-            stored.image().holders().getFirst(),
+            stored.snapshot().holders().getFirst(),
             new StateOperation.WriteImport(
-                stored.image().id(),
-                offset == 0 ? stored.request().listImageSizes() : new long[0],
+                stored.snapshot().id(),
+                offset == 0 ? stored.request().listSnapshotSizes() : new long[0],
                 stored.request().crc32c(),
                 offset,
                 part))

@@ -4,12 +4,12 @@ import io.bumpless.engine.Snapshot;
 import java.nio.ByteBuffer;
 
 /** A snapshot of a running replica, which keeps stepping while this is read. */
-public final class LiveImage implements SnapshotImage {
+public final class LiveSnapshot implements ReadableSnapshot {
   private final int streamId;
   private final long tick;
   private final Snapshot snapshot;
 
-  public LiveImage(int streamId, long tick, Snapshot snapshot) {
+  public LiveSnapshot(int streamId, long tick, Snapshot snapshot) {
     this.streamId = streamId;
     this.tick = tick;
     this.snapshot = snapshot;

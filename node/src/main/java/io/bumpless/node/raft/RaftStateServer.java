@@ -1,8 +1,8 @@
 package io.bumpless.node.raft;
 
 import io.bumpless.protocol.Codec;
-import io.bumpless.protocol.ManagerPeerMessage.FetchImage;
-import io.bumpless.protocol.ManagerPeerMessage.ImageChunk;
+import io.bumpless.protocol.ManagerPeerMessage.FetchRaftState;
+import io.bumpless.protocol.ManagerPeerMessage.RaftStateChunk;
 import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Scheduler;
 import io.bumpless.runtime.Transport;
@@ -12,9 +12,9 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Serves this manager's {@link RaftImage}, in chunks, to recovering peers. */
-final class ImageServer {
-  static final Codec<RaftImage> CODEC = Codec.of(RaftImage.class);
+/** Serves this manager's {@link RaftState}, in chunks, to recovering peers. */
+final class RaftStateServer {
+  static final Codec<RaftState> CODEC = Codec.of(RaftState.class);
 
   private static final int CHUNK_BYTES = 256 << 10;
   private static final long RETENTION_NS = TimeUnit.SECONDS.toNanos(30);
@@ -25,18 +25,18 @@ final class ImageServer {
   private static final class Capture {
     final long requestId;
     long lastRequestNs;
-    byte @Nullable [] encodedImage;
+    byte @Nullable [] encodedRaftState;
 
     Capture(long requestId) {
       this.requestId = requestId;
     }
   }
 
-  ImageServer(Environment environment) {
+  RaftStateServer(Environment environment) {
     this.environment = environment;
   }
 
-  void handleFetch(String peer, FetchImage request, RaftSource source) {
+  void handleFetch(String peer, FetchRaftState request, RaftSource source) {
     Capture capture = capturesByPeer.get(peer);
     if (capture == null || capture.requestId != request.requestId()) {
       if (request.offset() != 0) {
@@ -59,22 +59,23 @@ final class ImageServer {
     environment
         .scheduler()
         .submit(
-            Scheduler.Lane.COMPUTE,
-            () -> source.captureImage().map(CODEC::encode),
+            Scheduler.Executor.COMPUTE,
+            () -> source.captureRaftState().map(CODEC::encode),
             encoded -> {
-              capture.encodedImage = encoded.orElse(null);
+              capture.encodedRaftState = encoded.orElse(null);
               sendChunk(peer, capture, 0);
             });
     return capture;
   }
 
   private void sendChunk(String peer, Capture capture, int offset) {
-    byte[] image = capture.encodedImage;
-    if (image == null || offset < 0 || offset >= image.length) {
+    byte[] raftState = capture.encodedRaftState;
+    if (raftState == null || offset < 0 || offset >= raftState.length) {
       return;
     }
-    byte[] bytes = Arrays.copyOfRange(image, offset, Math.min(offset + CHUNK_BYTES, image.length));
-    ImageChunk chunk = new ImageChunk(capture.requestId, image.length, offset, bytes);
+    byte[] bytes =
+        Arrays.copyOfRange(raftState, offset, Math.min(offset + CHUNK_BYTES, raftState.length));
+    RaftStateChunk chunk = new RaftStateChunk(capture.requestId, raftState.length, offset, bytes);
     environment.transport().send(peer, Transport.TrafficClass.BULK, chunk);
   }
 }

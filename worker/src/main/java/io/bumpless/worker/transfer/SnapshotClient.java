@@ -20,14 +20,14 @@ import java.util.function.Consumer;
  * The destination side of all transfers of one worker. The oldest transfers get the bandwidth
  * first.
  */
-public final class ImageClient {
+public final class SnapshotClient {
   private final Environment environment;
   private final Pacer pacer;
   private final Map<Long, Exchange> exchanges = new LinkedHashMap<>();
   private final Map<String, TransferWindow> windowsBySource = new HashMap<>();
   private boolean hasNewCapacity;
 
-  public ImageClient(Environment environment, Pacer pacer) {
+  public SnapshotClient(Environment environment, Pacer pacer) {
     this.environment = environment;
     this.pacer = pacer;
     windowsBySource.put(environment.nodeName(), TransferWindow.createLocalWindow());
@@ -48,7 +48,7 @@ public final class ImageClient {
    * route} has their digests.
    */
   public Download downloadLive(
-      StreamRoute route, List<Integer> streamIds, long tick, ImageSink sink) {
+      StreamRoute route, List<Integer> streamIds, long tick, SnapshotSink sink) {
     return new Download(
         this,
         route,
@@ -61,7 +61,7 @@ public final class ImageClient {
    * Copies those of the selected snapshots that {@code worker}, which may be this one, has on disk.
    */
   public Download downloadStored(
-      String worker, List<TransferMessage.Selector> selectors, ImageSink sink) {
+      String worker, List<TransferMessage.Selector> selectors, SnapshotSink sink) {
     return downloadFromWorker(worker, new TransferMessage.OpenStored(createId(), selectors), sink);
   }
 
@@ -70,7 +70,7 @@ public final class ImageClient {
    * them.
    */
   public Download downloadUnconfirmed(
-      String worker, List<Integer> streamIds, long generation, long tick, ImageSink sink) {
+      String worker, List<Integer> streamIds, long generation, long tick, SnapshotSink sink) {
     return downloadFromWorker(
         worker, new TransferMessage.OpenLive(createId(), streamIds, generation, tick), sink);
   }
@@ -100,7 +100,7 @@ public final class ImageClient {
   }
 
   /** Like {@link #downloadLive}, but this worker's replica votes too. */
-  Download downloadFromAllReplicas(StreamRoute route, int streamId, long tick, ImageSink sink) {
+  Download downloadFromAllReplicas(StreamRoute route, int streamId, long tick, SnapshotSink sink) {
     return new Download(
         this,
         route,
@@ -109,9 +109,10 @@ public final class ImageClient {
         sink);
   }
 
-  /** Copies those of {@code images} that {@code worker} has archived. */
-  void downloadArchived(String worker, List<TransferMessage.Image> images, ImageSink sink) {
-    downloadFromWorker(worker, new TransferMessage.OpenArchived(createId(), images), sink);
+  /** Copies those of {@code snapshots} that {@code worker} has archived. */
+  void downloadArchived(
+      String worker, List<TransferMessage.Snapshot> snapshots, SnapshotSink sink) {
+    downloadFromWorker(worker, new TransferMessage.OpenArchived(createId(), snapshots), sink);
   }
 
   List<String> listPeers(StreamRoute route) {
@@ -150,9 +151,9 @@ public final class ImageClient {
     environment.transport().send(worker, Transport.TrafficClass.BULK, request);
   }
 
-  void submitWrite(Scheduler.Lane lane, Scheduler.Task write, Runnable onCompletion) {
+  void submitWrite(Scheduler.Executor executor, Scheduler.Task write, Runnable onCompletion) {
     pacer.execute(
-        lane,
+        executor,
         write,
         () -> {
           hasNewCapacity = true;
@@ -161,7 +162,7 @@ public final class ImageClient {
   }
 
   private Download downloadFromWorker(
-      String worker, TransferMessage.Request openRequest, ImageSink sink) {
+      String worker, TransferMessage.Request openRequest, SnapshotSink sink) {
     List<String> workers = List.of(worker);
     return new Download(
         this, StreamRoute.createUnvoted(workers, List.of()), workers, openRequest, sink);

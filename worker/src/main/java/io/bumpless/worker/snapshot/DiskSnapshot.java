@@ -3,16 +3,16 @@ package io.bumpless.worker.snapshot;
 import io.bumpless.runtime.Storage;
 import java.util.List;
 
-/** A stored snapshot: a whole image, or one with deltas on top. Its reads are verified. */
-public interface DiskImage extends SnapshotImage {
+/** A stored snapshot, which is whole or a chain of deltas. Its reads are verified. */
+public interface DiskSnapshot extends ReadableSnapshot {
   /** A file, and the part of it that a snapshot consists of. */
   record Layer(String fileName, CheckpointFile.Extent extent) {}
 
-  /** Returns the image of {@code layers}: a whole one, and then its deltas in order. */
-  static DiskImage create(Storage storage, List<Layer> layers) {
+  /** Returns the snapshot of {@code layers}: a whole one, and then its deltas in order. */
+  static DiskSnapshot create(Storage storage, List<Layer> layers) {
     return layers.size() == 1
-        ? new CheckpointFile.Image(storage, layers.getFirst())
-        : new LayeredImage(storage, layers);
+        ? new CheckpointFile.Snapshot(storage, layers.getFirst())
+        : new LayeredSnapshot(storage, layers);
   }
 
   int getDigest();

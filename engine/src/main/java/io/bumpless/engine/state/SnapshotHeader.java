@@ -15,12 +15,12 @@ import java.util.zip.CRC32C;
 import java.util.zip.Checksum;
 
 /**
- * The start of a state image. The records of each table follow it, in order and without padding. It
+ * The start of a snapshot. The records of each table follow it, in order and without padding. It
  * holds a magic number, a version, its own size, the fields below and a CRC-32, big-endian. Version
  * 1 has a CRC-32C, and lacks {@code historyHash}, which is then 0. The {@code heldValues} fill the
  * space between the tables and the checksum.
  */
-public record ImageHeader(
+public record SnapshotHeader(
     StateLayout layout,
     long[] recordCounts,
     Backoff backoff,
@@ -36,7 +36,8 @@ public record ImageHeader(
   private static final int MAX_BYTES_PER_CHARACTER = 3;
 
   /** Creates the header of a state without held values. */
-  public ImageHeader(StateLayout layout, long[] recordCounts, Backoff backoff, long historyHash) {
+  public SnapshotHeader(
+      StateLayout layout, long[] recordCounts, Backoff backoff, long historyHash) {
     this(layout, recordCounts, backoff, historyHash, Collections.emptySortedMap());
   }
 
@@ -87,7 +88,7 @@ public record ImageHeader(
     return sizeBytes;
   }
 
-  public static ImageHeader decode(byte[] bytes) {
+  public static SnapshotHeader decode(byte[] bytes) {
     ByteBuffer buffer = ByteBuffer.wrap(bytes).position(PREFIX_BYTES);
     if (buffer.getInt(bytes.length - Integer.BYTES) != computeChecksum(bytes)) {
       throw new IllegalArgumentException("the header checksum is wrong");
@@ -105,7 +106,7 @@ public record ImageHeader(
       Objects.checkFromToIndex(
           table.getInitialRecordCount(), recordCounts[i], table.maxRecordCount());
     }
-    return new ImageHeader(
+    return new SnapshotHeader(
         new StateLayout(format, tables), recordCounts, backoff, historyHash, getHeldValues(buffer));
   }
 
@@ -119,7 +120,7 @@ public record ImageHeader(
   }
 
   /**
-   * Returns the checksum of {@code header} without its last field. An image's digest is built on
+   * Returns the checksum of {@code header} without its last field. A snapshot's digest is built on
    * CRC-32C, in which an embedded CRC-32C would leave only 16 bits of the header's differences.
    */
   private static int computeChecksum(byte[] header) {
