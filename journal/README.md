@@ -3,115 +3,124 @@
 Each file records one design decision, measurement or bug, with its options, numbers and failures. An entry describes the code of its
 time; the [manual](../README.md#documentation) describes today's.
 
-## Inputs, activation and results
+To see how the design came about, read [fragments and the trust rule](fragments.md), then [where the time went at full size](full-size-starting-point.md), and its three remedies:
+[hedged frames](hedged-frames.md), [sealing without a leader](leaderless-sealing.md) and [leaving slow machines](leaving-slow-workers.md). The measurements are listed from the oldest.
 
-- [Sealing ticks](sealing.md)
+"Larkmoor" is the reference load: a fictional grid of 400 substations and 2,400 components at 20 Hz, which `scripts/benchmark generate` approximates. Names such as `larkmoor-hosts` or `single-faults` are
+rig scenarios that are not in this repository, and "the checker" is a verifier of the rig's histories that shares no code with it.
+
+## Gateways
+
 - [Sealing without a leader](leaderless-sealing.md)
-- [Several changes in one activation](batched-activation.md)
-- [A lost site's substations](lost-site.md)
 - [Deciding delayed inputs apart from sensor inputs](delayed-inputs-apart.md)
-- [Hedged frames and leaderless sealing under real stalls](stalls-with-real-processes.md)
+- [A lost site's substations](lost-site.md)
+- [Several changes in one activation](batched-activation.md)
 - [Changing the members of a group](group-membership.md)
-- [How nodes learn of added, replaced and removed nodes](cluster-file-distribution.md)
-- [An irregular grid of 900 substations at 60 Hz](irregular-grid.md)
-- [How certificates are renewed](certificate-renewal.md)
 - [Refusing inputs, and keeping groups independent](bounded-backlog.md)
+- [Refusing the inputs that overload a gateway](load-shedding.md)
 - [Forward steps of a majority of gateway clocks](clock-steps.md)
 - [The result log](result-log.md)
-- [Signals](signals.md)
-- [Subscriptions to voted outputs](subscriptions.md)
-- [Slow components](slow-components.md)
 - [Copying history back to a gateway](history-recovery.md)
 - [Cycle counts that do not fall](cycle-counts.md)
+- [Subscriptions to voted outputs](subscriptions.md)
+- [Sealing ticks](sealing.md), which [another design](leaderless-sealing.md) has replaced
 
 ## Workers and state
 
 - [Fragments, frames and the trust rule](fragments.md)
 - [One stream abstraction between gateways and workers](streams.md)
-- [Hedged frames](hedged-frames.md)
-- [The cost of frames and packets](stream-cost.md)
-- [A gateway's packets](gateway-packets.md)
 - [First copy, or two equal copies of three](voting.md)
+- [Hedged frames](hedged-frames.md)
 - [Resolving a dispute by selecting a state](selecting-a-state.md)
 - [Recovering a replica's state and inputs](state-recovery.md)
+- [Transferring a state from several replicas](multi-source-transfer.md)
 - [Snapshots of running state](snapshots.md)
 - [Incremental snapshots](incremental-snapshots.md)
 - [A recovery time](recovery-time.md)
+- [Export, import and restore of state](saved-state.md)
 - [Migration and rehearsal without a second copy in the step](migration-and-rehearsal.md)
 - [Reconciling one group of fragments, in slices](incremental-reconciliation.md)
 - [Rehearsing thousands of unchanged consumers](screening-consumers.md)
-- [Transferring a state from several replicas](multi-source-transfer.md)
-- [Export, import and restore of state](saved-state.md)
+- [Slow components](slow-components.md)
 - [Leaving a thread whose step overruns](detachable-tasks.md)
 
-## Components
+## Components and field equipment
 
 - [A deterministic execution budget that numeric code can afford](execution-budget.md)
-- [Semantics have versions](semantics-versions.md)
 - [Metering by the call graph of a JAR](call-graph-metering.md)
-- [Libraries that inspect their machine](single-core-machine.md)
 - [Determinism by construction, stack overflows and leaks](component-determinism.md)
+- [Libraries that inspect their machine](single-core-machine.md)
+- [Semantics have versions](semantics-versions.md)
 - [The state estimator](grid-components.md)
 - [The IEEE C37.118 adapter](pmu-adapter.md)
 - [The bridge to field equipment](bridge.md)
 
-## Managers and changes
+## Changes and placement
 
 - [How the manager drives a change](manager.md)
-- [Restarting a manager whose disk may be empty or old](manager-restart.md)
-- [Raft after a long partition, and after a torn write](raft-reconnection.md)
-- [DNS outages, dropped connections and slow links](wide-area-links.md)
-- [JARs beside the log](jar-files.md)
-- [Placement by list scheduling](placement.md)
-- [A stored schedule, planned by work stealing](planned-schedule.md)
+- [Concurrent changes](concurrent-changes.md)
+- [Concurrent changes in one connected graph](connected-changes.md)
 - [Planning from the edits](incremental-planning.md)
 - [Assignments as deltas](assignment-deltas.md)
 - [Cuts during changes](cuts-during-changes.md)
-- [The managers in steady state](manager-steady-state.md)
-- [Schedulability analysis](schedulability.md)
 - [The time to apply a change](time-to-apply.md)
-- [Concurrent changes](concurrent-changes.md)
-- [Concurrent changes in one connected graph](connected-changes.md)
 - [Automatic revert and rollouts](automatic-revert.md)
 - [Shadow runs](shadow-runs.md)
+- [Signals](signals.md)
+- [Schedulability analysis](schedulability.md)
+- [A stored schedule, planned by work stealing](planned-schedule.md)
+- [Placement by list scheduling](placement.md), which [another design](planned-schedule.md) has replaced
 
-## Operations
+## Machines and links
 
-- [Tracing](tracing.md)
 - [Leaving slow workers and gateways](leaving-slow-workers.md)
 - [Leaving slow gateways](leaving-slow-gateways.md)
-- [One health function, and counters that do not fall](health.md)
-- [A status page that outlives the leader](status-page.md)
-- [Backup and restore](backup.md)
-- [Answering a week later](explain-and-replay.md)
 - [Adding and replacing nodes](membership.md)
+- [How nodes learn of added, replaced and removed nodes](cluster-file-distribution.md)
 - [Certificate rotation, revocation and client limits](certificate-rotation.md)
+- [How certificates are renewed](certificate-renewal.md)
+- [Restarting a manager whose disk may be empty or old](manager-restart.md)
+- [Raft after a long partition, and after a torn write](raft-reconnection.md)
+- [JARs beside the log](jar-files.md)
+- [DNS outages, dropped connections and slow links](wide-area-links.md)
+- [Retransmitting within a cycle](packet-loss.md)
+
+## Operators' tools
+
+- [One health function, and counters that do not fall](health.md)
+- [Tracing](tracing.md)
+- [A status page that outlives the leader](status-page.md)
+- [Answering a week later](explain-and-replay.md)
+- [Backup and restore](backup.md)
 - [The server of the operator API](http-server.md)
 - [Reading the files that operators write](file-input.md)
+- [How long commands and changes take](command-times.md)
 
-## Speed
+## The cost of a cycle
 
+- [What a tick costs, by counts](tick-cost.md)
 - [CPU time of the cycle path](cycle-path-cpu.md)
-- [Retransmitting within a cycle](packet-loss.md)
-- [Thousands of client connections on one gateway](client-loops.md)
-- [The cost of small fragments](fragment-cost.md)
-- [The cache misses of a step](step-cache-misses.md)
-- [The workers' share of a cycle](worker-cycle-cost.md)
-- [Status reports by exception](status-reports.md)
 - [Allocation on the cycle path](cycle-path-allocation.md)
+- [The cost of frames and packets](stream-cost.md)
+- [Sixty workers that all send to each other](dense-traffic.md)
+- [A gateway's packets](gateway-packets.md)
+- [Thousands of client connections on one gateway](client-loops.md)
+- [Slices and overload in the substation client](client-overload.md)
+- [The cost of small fragments](fragment-cost.md)
+- [The workers' share of a cycle](worker-cycle-cost.md)
+- [The cache misses of a step](step-cache-misses.md)
+- [Status reports by exception](status-reports.md)
+- [The managers in steady state](manager-steady-state.md)
+
+## The JVM, the kernel and scarce cores
+
 - [JVM options and thread priorities of a node](node-jvm-options.md)
 - [The optimizing compiler in every role](trained-compiler.md)
 - [Which code the optimizing compiler takes](optimized-code.md)
-- [What a tick costs, by counts](cycle-counts.md)
-- [Slices and overload in the substation client](client-overload.md)
-- [Refusing the inputs that overload a gateway](load-shedding.md)
-- [Parallel tests](parallel-tests.md)
 - [Real-time scheduling of the event loops](real-time-scheduling.md)
 - [Workers with one core](one-core-workers.md)
 - [Deleting files without stalling fsyncs](file-deletion.md)
 - [What limits a move of 2 GiB](move-speed.md)
-- [How long commands and changes take](command-times.md)
-- [Sixty workers that all send to each other](dense-traffic.md)
 - [Recovering lost replicas with little spare CPU time](recovery-under-load.md)
 - [A resuming worker on shared cores](resuming-worker.md)
 
@@ -122,6 +131,7 @@ time; the [manual](../README.md#documentation) describes today's.
 - [The test of each finding](tests-of-findings.md)
 - [A connection for each substation](rig-connections.md)
 - [How the rig partitions and slows links](rig-link-faults.md)
+- [Parallel tests](parallel-tests.md)
 - [Design review](design-review.md)
 - [Independent check of the promises](promise-check.md)
 - [Second independent check of the promises](promise-check-under-load.md)
@@ -130,15 +140,17 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Fifth independent check of the promises](promise-check-after-load-fixes.md)
 - [Sixth independent check of the promises](promise-check-after-tenfold-fixes.md)
 
-## Measurements
+## Measurements on many machines
 
+- [Runs on 30 and 600 machines, before fragments](many-hosts-before-fragments.md)
+- [Many machines](many-machines.md)
 - [Where the time went at full size, in release 0.1.0](full-size-starting-point.md)
 - [Where the time goes at full size, with hedged frames and leaderless sealing](full-size-after-hedging.md)
 - [Where the time goes at full size, when work leaves slow machines](full-size-with-relocation.md)
 - [Where the time goes at full size, with spare gateways](full-size-with-spare-gateways.md)
-- [The first runs with fragments](first-runs-with-fragments.md)
-- [Fragments against `3faf640`](runs-against-the-release.md)
-- [What the bug fixes cost](cost-of-the-fixes.md)
+
+## Measurements on one machine
+
 - [The baseline](baseline.md)
 - [Scenarios with faults and large state, before fragments](performance-before-fragments.md)
 - [Benchmark results, before fragments](benchmark-results-before-fragments.md)
@@ -149,10 +161,15 @@ time; the [manual](../README.md#documentation) describes today's.
 - [The one-hour run](one-hour-run.md)
 - [Load tests on a shared machine](shared-machine-runs.md)
 - [Does a node's load stay flat up to 1,000 machines?](simulated-scale.md)
-- [Many machines](many-machines.md)
-- [Runs on 30 and 600 machines, before fragments](many-hosts-before-fragments.md)
+- [The first runs with fragments](first-runs-with-fragments.md)
+- [Fragments against `3faf640`](runs-against-the-release.md)
+- [What the bug fixes cost](cost-of-the-fixes.md)
+- [Hedged frames and leaderless sealing under real stalls](stalls-with-real-processes.md)
+- [An irregular grid of 900 substations at 60 Hz](irregular-grid.md)
 
 ## Bugs
+
+[Known issues](../docs/known-issues.md) lists those that are open.
 
 - [Bug 1: A nondeterministic component is failed from before delivered ticks](bug-1-delivered-ticks-failed.md)
 - [Bug 2: Two replicas differ, unseen and for good](bug-2-two-replicas-differ.md)
@@ -435,15 +452,19 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 283: a partly reverted wave was shown as reverted](bug-283-partly-reverted-wave.md)
 - [Bug 284: a new subscription reported a dispute before its third copy](bug-284-new-subscription-reports-a-dispute.md)
 - [Bug 285: an activation joined a live replica to a lagging one](bug-285-activation-waits-for-a-lagging-replica.md)
-- [Bugs 292 to 295: DNS outages, dropped connections and slow links](wide-area-links.md)
-- [Bug 296: retired workers stayed problems, and delayed every repair](bug-296-retired-workers.md)
-- [Bug 299: a request that changed nothing succeeded without a majority](bug-299-request-without-majority.md)
+- [Bug 286: the admitted bound did not hold at short periods](leaderless-sealing.md#problem)
+- [Bug 287: an overloaded client reported cycles late](client-overload.md#bug-287-an-overloaded-client-reported-cycles-late)
+- [Bug 288: a rehearsal made a connected grid late](incremental-reconciliation.md)
 - [Bug 289: the estimator ignored switching, and an unprotected breaker was no problem](bug-289-estimator-ignores-switching.md)
 - [Bug 290: two of three PMU frames were dropped](bug-290-frames-between-ticks.md)
 - [Bug 291: one absent unit dropped a concentrator's data](bug-291-absent-unit-drops-stream.md)
+- [Bugs 292 to 295: DNS outages, dropped connections and slow links](wide-area-links.md)
+- [Bug 296: retired workers stayed problems, and delayed every repair](bug-296-retired-workers.md)
 - [Bug 298: the rig opened a listener for every pair of nodes](bug-298-relay-listeners.md)
+- [Bug 299: a request that changed nothing succeeded without a majority](bug-299-request-without-majority.md)
 - [Bug 300: three counts of the status page were misleading](bug-300-status-page-counts.md)
-- [Bug 310: two inputs of one session stop or split its group](bug-310.md)
+- [Bug 301: a failed static initializer gave no cause](single-core-machine.md)
+- [Bug 310: two inputs of one session stop or split its group](bug-310-conflicting-inputs.md)
 - [Bug 311: the first activation of a starting cluster can end in a no-go](bug-311-first-attempt-at-startup.md)
 - [Bug 320: a delivered command is logged as absent](bug-320-delivered-command-logged-as-absent.md)
 - [Bug 321: snapshots with different histories had equal digests](bug-321-snapshot-digests-collide.md)
@@ -452,4 +473,8 @@ time; the [manual](../README.md#documentation) describes today's.
 - [Bug 450: a held command arrived after its bound](bug-450-held-commands-exceed-the-bound.md)
 - [Bug 480: the network history lost running versions](bug-480-history-loses-running-versions.md)
 - [Bug 500: a slow output is lost before it is due](bug-500-slow-output-lost-before-it-is-due.md)
+- [Bugs 550 and 553: a fence discarded the delivered hashes, and an idle subscription reported a tie](selecting-a-state.md)
+- [Bugs 551 and 552: removed groups lost their history, and a restarted client its addresses](cluster-file-distribution.md)
+- [Bug 554: a change of rate blocked reverts](slow-components.md)
+- [Bug 555: a new consumer did not get a signal's pending value](signals.md)
 - [Bug 556: slow outputs are late after the faults have ended](bug-556-late-slow-outputs.md)

@@ -53,7 +53,7 @@ pauses in the last second of a backlog, and 4,692 with a constant share. That is
 
 ## With fewer system calls
 
-After [the work on counts](cycle-counts.md), on two pinned cores of a busy machine, without steal. Each row is one run of the main job, with 560,000 cycles.
+After [the work on counts](tick-cost.md), on two pinned cores of a busy machine, without steal. Each row is one run of the main job, with 560,000 cycles.
 
 | build | disk | missed | the move of 2 GiB | cycles/s per core |
 | --- | --- | --- | --- | --- |

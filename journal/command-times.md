@@ -26,7 +26,7 @@ whose speed varied: the earlier figures are from a busy period.
 | Before | 571, 653, 753 ms | 653, 774, 922 ms |
 | After | 302, 388, 430 ms | 435, 544, 580 ms |
 
-Before this round, picocli took about 190 ms of it, and checking the first component's bytecode 170 ms.
+At first, picocli took about 190 ms of it, and checking the first component's bytecode 170 ms.
 
 The second thread now also reads a small file once, to load the reader's classes. Minimum, median and maximum of nine runs: 362, 417 and 543 ms for 2 components,
 and 432, 515 and 587 ms for 240, which still misses half a second. Turning off picocli's closures and converters, a smaller heap and

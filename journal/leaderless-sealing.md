@@ -39,7 +39,7 @@ successor could rotate for ever, which takes three broken links.
 | The link delay | The shortest recent round trip | The declared delay, which is 0 where nobody declared one |
 | When an input wait ends | One turn after its time | At once. A gateway that resumes from a pause would report inputs as missing that are in its socket |
 
-[Bug 310](bug-310.md) later replaced the named senders, and `senders.pml`, by one fast quorum.
+[Bug 310](bug-310-conflicting-inputs.md) later replaced the named senders, and `senders.pml`, by one fast quorum.
 
 The window is one second. It bounds the ticks in flight, and is the delay after which a change of senders or members takes effect.
 
