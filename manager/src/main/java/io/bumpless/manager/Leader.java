@@ -9,6 +9,7 @@ import io.bumpless.manager.cluster.OutputLocator;
 import io.bumpless.manager.health.HealthLog;
 import io.bumpless.manager.maintenance.Maintainer;
 import io.bumpless.manager.membership.MembershipDriver;
+import io.bumpless.manager.migration.SupersededTransitions;
 import io.bumpless.manager.planning.PlanningService;
 import io.bumpless.manager.relocation.RelocationDriver;
 import io.bumpless.manager.signal.SignalDriver;
@@ -168,7 +169,7 @@ public final class Leader {
         !context.monitor().isInGracePeriod()
             && (layout == null ? wasLastLayoutUsable : !layout.hasUnknownNodes());
     DesiredState desired = context.getState().getDesired();
-    return wasLastLayoutUsable && isConsistent(desired)
+    return wasLastLayoutUsable && !SupersededTransitions.isAnySuperseded(desired)
         ? Optional.ofNullable(layout)
         : Optional.empty();
   }
@@ -176,11 +177,8 @@ public final class Leader {
   /** During a stream of changes, a layout may always be outdated by the time it is built. */
   private @Nullable Layout findLastLayout() {
     Layout layout = context.monitor().getLayout();
-    return layout != null && isConsistent(layout.getDesired()) ? layout : null;
-  }
-
-  /** The layout of a superseded transition is inconsistent until its driver has queued it again. */
-  private static boolean isConsistent(DesiredState desired) {
-    return desired.transitions().stream().noneMatch(desired::isSuperseded);
+    return layout != null && !SupersededTransitions.isAnySuperseded(layout.getDesired())
+        ? layout
+        : null;
   }
 }

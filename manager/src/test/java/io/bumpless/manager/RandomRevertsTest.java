@@ -2,6 +2,7 @@ package io.bumpless.manager;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bumpless.manager.migration.SupersededTransitions;
 import io.bumpless.manager.state.ClusterState;
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.DesiredState;
@@ -81,7 +82,7 @@ class RandomRevertsTest {
   private static void checkTransitions(ClusterState state) {
     DesiredState desired = state.getDesired();
     assertThat(desired.transitions())
-        .noneMatch(desired::isSuperseded)
+        .noneMatch(transition -> SupersededTransitions.isSuperseded(transition, desired))
         .flatExtracting(Transition::listEditedGroups)
         .extracting(GatewayAssignment.GroupPlan::groupId)
         .doesNotHaveDuplicates();

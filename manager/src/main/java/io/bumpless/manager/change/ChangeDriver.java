@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.bumpless.manager.LeaderContext;
 import io.bumpless.manager.cluster.Layout;
+import io.bumpless.manager.migration.SupersededTransitions;
 import io.bumpless.manager.planning.Refusals;
 import io.bumpless.manager.state.Change;
 import io.bumpless.manager.state.LogEntry;
@@ -139,7 +140,7 @@ abstract sealed class ChangeDriver permits PlanningDriver, PreparationDriver, Ac
         && context.getState().getAdministration().isFrozenFor(change)) {
       abort("a change freeze is in force");
     } else if (change.state() != ChangeState.QUEUED
-        && context.getState().getDesired().isSuperseded(getTransition())) {
+        && SupersededTransitions.isSuperseded(getTransition(), context.getState().getDesired())) {
       propose(new LogEntry.Requeue(getTransition().epoch()));
     } else {
       takeNextStep(layout);

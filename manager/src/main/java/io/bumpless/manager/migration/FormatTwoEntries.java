@@ -8,6 +8,7 @@ import io.bumpless.manager.state.DesiredState;
 import io.bumpless.manager.state.LogEntry;
 import io.bumpless.manager.state.SavedStates;
 import io.bumpless.manager.state.Transition;
+import java.util.List;
 
 /**
  * Gives an entry of log format 2 or earlier the effect that it had in its release. That release
@@ -18,9 +19,10 @@ public final class FormatTwoEntries {
 
   public static void applyEntry(ClusterState state, long index, LogEntry entry) {
     DesiredState before = state.getDesired();
-    state.applyEntry(index, entry);
+    FormatThreeEntries.applyEntry(state, index, entry);
     switch (entry) {
-      case LogEntry.DeleteImport _ -> state.releaseDeletedImports(index);
+      case LogEntry.DeleteImport _ ->
+          state.setDesired(state.getImports().releaseImports(index, state.getDesired(), List.of()));
       case LogEntry.Apply apply when state.getDesired().version() == index ->
           before.transitions().stream()
               .filter(transition -> transition.epoch() == apply.epoch().number())
@@ -33,7 +35,7 @@ public final class FormatTwoEntries {
   /** Empty restore points counted towards the limit, and a watch kept no later edits. */
   private static void convertActivation(ClusterState state, long index, Transition transition) {
     DesiredState desired = state.getDesired();
-    state.replaceDesired(
+    state.setDesired(
         desired.withSavedStates(
             index, desired.savedStates().limitRestorePoints(SavedStates.RestorePoint::isRequired)));
     state

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.bumpless.manager.state.Change;
 import io.bumpless.manager.state.ChangeQueue;
-import io.bumpless.manager.state.RevertRules;
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
@@ -18,7 +17,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** The rules of a revert that was logged before log format 3. */
-final class FormatTwoRevertRules implements RevertRules {
+final class FormatTwoRevertRules extends FormatThreeRevertRules {
   @Override
   public Network revertIn(Network running, Change revert, ChangeQueue changes) {
     return revertEdits(requireNonNull(changes.findDiff(revert.submission().revertedId())), running);
@@ -36,11 +35,6 @@ final class FormatTwoRevertRules implements RevertRules {
   @Override
   public boolean dependsOnOtherChanges() {
     return false;
-  }
-
-  @Override
-  public boolean locksRegions() {
-    return true;
   }
 
   @Override

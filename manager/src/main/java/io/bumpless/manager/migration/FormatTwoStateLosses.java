@@ -50,7 +50,7 @@ public final class FormatTwoStateLosses {
         trusts.put(component.streamId(), markLosses(component.trust(), _ -> true));
       }
     }
-    state.replaceDesired(
+    state.setDesired(
         desired
             .withDeployment(desired.version(), desired.deployment().withTrusts(trusts))
             .withSavedStates(desired.version(), discardLostRestorePoints(stored)));
@@ -67,9 +67,9 @@ public final class FormatTwoStateLosses {
       trusts.keySet().retainAll(before.components().keySet());
       trusts.replaceAll(
           (streamId, trust) -> keepLosses(before.getComponent(streamId).trust(), trust));
-      state.replaceDesired(desired.withDeployment(index, desired.deployment().withTrusts(trusts)));
+      state.setDesired(desired.withDeployment(index, desired.deployment().withTrusts(trusts)));
     } else if (entry instanceof LogEntry.Maintain maintain && !maintain.cuts().isEmpty()) {
-      state.replaceDesired(
+      state.setDesired(
           desired.withSavedStates(
               index,
               discardRestorePointsAtCut(desired.savedStates(), before, desired.deployment())));

@@ -15,13 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class LogMigration {
   private static final RevertRules FORMAT_TWO_REVERT_RULES = new FormatTwoRevertRules();
 
-  private static final RevertRules FORMAT_THREE_REVERT_RULES =
-      new RevertRules() {
-        @Override
-        public boolean locksRegions() {
-          return true;
-        }
-      };
+  private static final RevertRules FORMAT_THREE_REVERT_RULES = new FormatThreeRevertRules();
 
   private LogMigration() {}
 
@@ -46,10 +40,10 @@ public final class LogMigration {
   /** Applies an entry of any format, and returns it. */
   public static LogEntry applyEntry(ClusterState state, long index, byte[] stored) {
     LogEntry entry = VersionedCodec.ENTRY.decode(stored);
-    if (VersionedCodec.getVersion(stored) < 3) {
-      FormatTwoEntries.applyEntry(state, index, entry);
-    } else {
-      state.applyEntry(index, entry);
+    switch (VersionedCodec.getVersion(stored)) {
+      case 1, 2 -> FormatTwoEntries.applyEntry(state, index, entry);
+      case 3 -> FormatThreeEntries.applyEntry(state, index, entry);
+      default -> state.applyEntry(index, entry);
     }
     return entry;
   }

@@ -38,8 +38,7 @@ public record CommitCheck(
    * committed.
    */
   public static boolean canConflict(Transition transition, Deployment deployment) {
-    return transition.scope() == null
-        || transition.scope().isRewiring()
+    return transition.isRewiring()
         || !transition.edits().stream()
             .allMatch(edit -> keepsDemandAndTypes(edit, deployment.getComponent(edit.streamId())));
   }

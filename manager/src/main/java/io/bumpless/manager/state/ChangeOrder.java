@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiPredicate;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,13 +24,12 @@ public final class ChangeOrder {
   private final ChangeQueue changes;
   private final Deployment deployment;
   private final NeighborIndex neighbors;
-  private final RegionIndex regions;
+
   private final Map<String, ChangeScope> scopesById = new HashMap<>();
 
-  ChangeOrder(
-      ChangeQueue changes, Deployment deployment, NeighborIndex neighbors, RegionIndex regions) {
+  ChangeOrder(ChangeQueue changes, Deployment deployment, NeighborIndex neighbors) {
     this.neighbors = neighbors;
-    this.regions = regions;
+
     this.changes = changes;
     this.deployment = deployment;
   }
@@ -41,19 +39,8 @@ public final class ChangeOrder {
     return findBlocker(queued, this::haveOverlap);
   }
 
-  /** Before log format 4, a change locked its whole regions. A replay of such a log needs that. */
-  boolean isRegionLocked(Change queued) {
-    return findBlocker(queued, this::shareRegion) != null;
-  }
-
-  /** Returns true if {@code other} cannot run beside {@code revert}. */
-  boolean isOverlappedBy(Change other, Change revert) {
-    return revert.getRevertRules().locksRegions()
-        ? shareRegion(other, revert)
-        : haveOverlap(other, revert);
-  }
-
-  private @Nullable Change findBlocker(Change queued, BiPredicate<Change, Change> conflict) {
+  /** Like the other overload, if {@code conflict} tells which changes exclude each other. */
+  public @Nullable Change findBlocker(Change queued, BiPredicate<Change, Change> conflict) {
     boolean isAhead = true;
     for (Change other : changes.getUnfinished()) {
       if (other.getId().equals(queued.getId())) {
@@ -65,16 +52,15 @@ public final class ChangeOrder {
     return null;
   }
 
-  private boolean shareRegion(Change first, Change second) {
-    UnaryOperator<String> getKey = name -> regions.getRegionKey(deployment, name);
-    return getScope(first).mapNames(getKey).overlaps(getScope(second).mapNames(getKey));
+  public Deployment getDeployment() {
+    return deployment;
   }
 
-  private boolean haveOverlap(Change first, Change second) {
+  boolean haveOverlap(Change first, Change second) {
     return getScope(first).overlaps(getScope(second));
   }
 
-  private ChangeScope getScope(Change change) {
+  public ChangeScope getScope(Change change) {
     return scopesById.computeIfAbsent(change.getId(), _ -> computeScope(change));
   }
 
@@ -113,7 +99,7 @@ public final class ChangeOrder {
       for (SubstationSpec substation : entries.substations()) {
 
         names.add(
-            RegionIndex.GROUP_PREFIX
+            ChangeScope.GROUP_PREFIX
                 + Objects.requireNonNullElse(
                     substation.group(), Deployment.AUTOMATIC_GROUP_PREFIX + substation.name()));
       }

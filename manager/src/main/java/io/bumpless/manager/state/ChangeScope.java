@@ -2,8 +2,6 @@ package io.bumpless.manager.state;
 
 import java.util.Collections;
 import java.util.Set;
-import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 
 /**
  * What a change locks from its planning to its end.
@@ -15,26 +13,20 @@ import java.util.stream.Collectors;
  * @param delayedProducerNames the components that its edited ones read as delayed inputs, which is
  *     a shared lock
  */
-record ChangeScope(
+public record ChangeScope(
     boolean isGlobal,
     Set<String> names,
     Set<String> replacedNames,
     Set<String> delayedProducerNames) {
+  /** Marks a group among {@code names}. No component or substation name starts with a space. */
+  public static final String GROUP_PREFIX = " group ";
+
   static final ChangeScope GLOBAL = new ChangeScope(true, Set.of(), Set.of(), Set.of());
 
   /** The scope of a change that planning will refuse. */
   static final ChangeScope EMPTY = new ChangeScope(false, Set.of(), Set.of(), Set.of());
 
-  /** Returns this scope with the result of {@code getKey} in place of each of its names. */
-  ChangeScope mapNames(UnaryOperator<String> getKey) {
-    return new ChangeScope(
-        isGlobal,
-        names.stream().map(getKey).collect(Collectors.toSet()),
-        replacedNames,
-        delayedProducerNames);
-  }
-
-  boolean overlaps(ChangeScope other) {
+  public boolean overlaps(ChangeScope other) {
     if (equals(EMPTY) || other.equals(EMPTY)) {
       return false;
     }

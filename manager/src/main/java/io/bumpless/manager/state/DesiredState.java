@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,16 +90,6 @@ public record DesiredState(
     return Optional.ofNullable(savedStates.restore())
         .filter(
             restore -> restore.changeId().equals(changeId) && deployment.getEpoch().number() == 0);
-  }
-
-  /**
-   * Returns true if a group of {@code transition} runs a later epoch, so that it never activates.
-   * Only a revert of log format 2 can have caused that.
-   */
-  public boolean isSuperseded(Transition transition) {
-    return transition.groups().stream()
-        .flatMap(group -> Stream.ofNullable(deployment.groups().get(group.groupId())))
-        .anyMatch(group -> group.revisions().getLast().epoch().number() > transition.epoch());
   }
 
   /** Returns the gateways that keep the history of a running or ended group. */

@@ -53,7 +53,7 @@ public final class EntryParts {
   }
 
   /** Returns the entry that {@code part} completes, if any. */
-  Optional<LogEntry> addPart(LogEntry.Part part) {
+  public Optional<LogEntry> addPart(LogEntry.Part part) {
     Predicate<LogEntry.Part> isSameEntry = other -> other.entrySha256().equals(part.entrySha256());
     parts.removeIf(isSameEntry.and(other -> other.index() == part.index()));
     parts.add(part);

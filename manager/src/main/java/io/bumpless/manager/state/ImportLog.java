@@ -8,7 +8,7 @@ import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /** Adds imported states, and keeps a deleted one stored while an unfinished change names it. */
-final class ImportLog {
+public final class ImportLog {
   private final AdministrationLog administration;
   private final Set<Long> deletedIds;
 
@@ -63,7 +63,7 @@ final class ImportLog {
   /**
    * Drops each deleted import that none of {@code users} names. An overtaken change reads it again.
    */
-  DesiredState releaseImports(long index, DesiredState desired, List<Change> users) {
+  public DesiredState releaseImports(long index, DesiredState desired, List<Change> users) {
     DesiredState released = desired;
     for (long id : List.copyOf(deletedIds)) {
       if (users.stream()

@@ -192,8 +192,8 @@ public sealed interface LogEntry {
    * baseVersion}.
    *
    * @param descriptions the lines for the audit record
-   * @param requeuedEpochs those of the reverts that are planned again after the dispute; only in
-   *     log format 3
+   * @param requeuedEpochs those of the reverts that are planned again after the dispute; only
+   *     {@code FormatThreeEntries} reads them
    * @param cutTicks by stream, the tick of a selected state, whose digest is in {@code trusts}
    */
   @Since(2)

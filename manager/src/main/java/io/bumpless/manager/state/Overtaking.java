@@ -42,7 +42,7 @@ record Overtaking(ChangeQueue changes, AdministrationLog administration) {
       if (request != null
           && queued.submission().sequence() < revert.submission().sequence()
           && queued.state() == ChangeState.QUEUED
-          && order.isOverlappedBy(queued, revert)) {
+          && revert.getRevertRules().isOverlapping(revert, queued, order)) {
         changes.update(Change.createQueued(queued.submission(), update.apply(request)));
       }
     }

@@ -55,8 +55,8 @@ public interface RevertRules {
     return true;
   }
 
-  /** Returns true if the revert overtakes every change of its regions, whatever that edits. */
-  default boolean locksRegions() {
-    return false;
+  /** Returns true if {@code other} cannot run beside {@code revert}. */
+  default boolean isOverlapping(Change revert, Change other, ChangeOrder order) {
+    return order.haveOverlap(other, revert);
   }
 }

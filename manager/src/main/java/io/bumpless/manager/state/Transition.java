@@ -102,6 +102,11 @@ public record Transition(
     return Epoch.isProvisional(epoch);
   }
 
+  /** Returns true if it may alter a group, or the streams that a component reads. */
+  public boolean isRewiring() {
+    return scope == null || scope.isRewiring();
+  }
+
   /** Returns true if the two switch a common group, so that their epochs must activate in order. */
   public boolean sharesGroupWith(Transition other) {
     return !Collections.disjoint(Set.copyOf(listScopeGroupIds()), other.listScopeGroupIds());
