@@ -3,17 +3,13 @@ package io.bumpless.manager.membership;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.manager.cluster.Observation;
-import io.bumpless.manager.membership.GatewayAvailability.State;
 import io.bumpless.manager.state.DesiredState;
 import io.bumpless.manager.state.LogEntry.MemberEdit;
-import io.bumpless.model.Topology;
 import io.bumpless.protocol.GatewayAssignment.EndedGroup;
 import io.bumpless.protocol.GatewayAssignment.GroupPlan;
 import io.bumpless.protocol.Membership;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -21,8 +17,7 @@ import java.util.stream.Stream;
  * Moves the history of removed groups off drained and lost gateways. Such a group has no votes, so
  * a spare just becomes a host, and the drained host leaves once the spare has copied the history.
  */
-record EndedGroupPlanner(
-    Topology topology, DesiredState desired, Observation observation, Map<String, State> states) {
+record EndedGroupPlanner(DesiredState desired, Observation observation, GatewayPool pool) {
 
   List<MemberEdit> planEdits() {
     List<MemberEdit> edits = new ArrayList<>();
@@ -42,8 +37,8 @@ record EndedGroupPlanner(
   }
 
   private Optional<List<String>> planHosts(List<String> hosts) {
-    List<String> remaining = hosts.stream().filter(host -> !getState(host).isLost()).toList();
-    List<String> staying = remaining.stream().filter(host -> !isDrained(host)).toList();
+    List<String> remaining = hosts.stream().filter(host -> !pool.getState(host).isLost()).toList();
+    List<String> staying = remaining.stream().filter(host -> !pool.isDrained(host)).toList();
     // Of two lost hosts, one may be the only one with the whole history.
     if (staying.size() == hosts.size()
         || remaining.isEmpty()
@@ -55,34 +50,12 @@ record EndedGroupPlanner(
           ? Optional.of(staying)
           : Optional.empty();
     }
-    return findSpare(hosts, staying)
+    return pool.findSpare(staying, hosts)
         .map(spare -> Stream.concat(remaining.stream(), Stream.of(spare)).toList());
-  }
-
-  /** Prefers a zone without one of {@code staying}. */
-  private Optional<String> findSpare(List<String> hosts, List<String> staying) {
-    List<String> usedZones =
-        topology.nodes().stream()
-            .filter(node -> staying.contains(node.name()))
-            .map(Topology.Node::zone)
-            .toList();
-    return topology.nodes().stream()
-        .filter(node -> getState(node.name()).isUp())
-        .filter(node -> !isDrained(node.name()) && !hosts.contains(node.name()))
-        .min(Comparator.comparing(node -> usedZones.contains(node.zone())))
-        .map(Topology.Node::name);
   }
 
   private boolean hasCopiedHistory(String gateway) {
     return observation.currentNodes().contains(gateway)
         && requireNonNull(observation.gateways().get(gateway)).missingHistoryTickCount() == 0;
-  }
-
-  private boolean isDrained(String gateway) {
-    return desired.drainedNodes().contains(gateway);
-  }
-
-  private State getState(String gateway) {
-    return states.getOrDefault(gateway, State.ABANDONED);
   }
 }

@@ -40,13 +40,13 @@ public final class MembershipDriver {
         SlowGateways.detectGateways(
             detector, context.traces().getDelays(), observation, desired.getTiming().deadlineUs());
     var states = availability.updateStates(context.topology(), observation, slowGateways, nowNs);
+    GatewayPool pool = new GatewayPool(context.topology(), desired, states);
     List<LogEntry.MemberEdit> edits =
         new ArrayList<>(
-            new MembershipPlanner(context.topology(), desired, observation, states)
+            new MembershipPlanner(desired, observation, pool)
                 .planEdits(
                     RelocationDriver.isPermitted(context) ? slowGateways : SlowGateways.NONE));
-    edits.addAll(
-        new EndedGroupPlanner(context.topology(), desired, observation, states).planEdits());
+    edits.addAll(new EndedGroupPlanner(desired, observation, pool).planEdits());
     for (LogEntry.MemberEdit edit : edits) {
       LOGGER.info(
           "{} the change of groupId={} to {}",

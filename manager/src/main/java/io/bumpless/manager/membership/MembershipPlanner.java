@@ -7,8 +7,6 @@ import io.bumpless.manager.membership.GatewayAvailability.State;
 import io.bumpless.manager.relocation.SlowNodeDetector.SlowNode;
 import io.bumpless.manager.state.DesiredState;
 import io.bumpless.manager.state.LogEntry.MemberEdit;
-import io.bumpless.model.NodeRole;
-import io.bumpless.model.Topology;
 import io.bumpless.protocol.GatewayAssignment.GroupPlan;
 import io.bumpless.protocol.GatewayReport;
 import io.bumpless.protocol.Membership;
@@ -40,19 +38,12 @@ final class MembershipPlanner {
 
   private final DesiredState desired;
   private final Observation observation;
-  private final Map<String, State> states;
-  private final Map<String, String> zonesByGateway = new LinkedHashMap<>();
-  private final Map<String, Integer> groupCountsByGateway = new HashMap<>();
+  private final GatewayPool pool;
 
-  MembershipPlanner(
-      Topology topology, DesiredState desired, Observation observation, Map<String, State> states) {
+  MembershipPlanner(DesiredState desired, Observation observation, GatewayPool pool) {
     this.desired = desired;
     this.observation = observation;
-    this.states = states;
-    topology.nodes().stream()
-        .filter(node -> node.role() == NodeRole.GATEWAY)
-        .forEach(node -> zonesByGateway.put(node.name(), node.zone()));
-    listGroups().forEach(group -> addGroupCounts(group.targetMembership().gateways(), 1));
+    this.pool = pool;
   }
 
   List<MemberEdit> planEdits(SlowGateways slowGateways) {
@@ -75,20 +66,20 @@ final class MembershipPlanner {
   private Optional<MemberEdit> repairMembers(GroupPlan group) {
     List<String> current = group.targetMembership().gateways();
     List<String> members = new ArrayList<>(current);
-    members.removeIf(gateway -> getState(gateway).isLost());
+    members.removeIf(gateway -> pool.getState(gateway).isLost());
     if (!group.targetMembership().isMajority(members.size())) {
       return Optional.empty();
     }
     if (members.size() < GroupPlan.MEMBER_COUNT) {
-      findSpare(members, members)
-          .filter(spare -> mayJoin(spare, members))
-          .or(() -> findDrainedSpare(members))
+      pool.findSpare(members, members)
+          .filter(spare -> pool.mayJoin(spare, members))
+          .or(() -> pool.findDrainedSpare(members))
           .ifPresent(members::add);
     } else {
       // A drained member stays until another can take its place, because it still masks a fault.
-      for (String drained : current.stream().filter(desired.drainedNodes()::contains).toList()) {
+      for (String drained : current.stream().filter(pool::isDrained).toList()) {
         List<String> others = members.stream().filter(other -> !other.equals(drained)).toList();
-        Optional<String> spare = findSpare(others, members);
+        Optional<String> spare = pool.findSpare(others, members);
         if (spare.isPresent() && !group.isChangingMembers()) {
           members.set(members.indexOf(drained), spare.get());
           break;
@@ -96,7 +87,7 @@ final class MembershipPlanner {
       }
     }
     // The group decides on new members only while all of them are up.
-    boolean isPossible = members.stream().allMatch(gateway -> getState(gateway).isUp());
+    boolean isPossible = members.stream().allMatch(gateway -> pool.getState(gateway).isUp());
     return isPossible && !members.equals(current)
         ? Optional.of(startChange(group, members))
         : Optional.empty();
@@ -128,12 +119,12 @@ final class MembershipPlanner {
   }
 
   private boolean canRelieve(String spare, SlowNode slow, SlowGateways slowGateways) {
-    int memberCount = groupCountsByGateway.values().stream().mapToInt(Integer::intValue).sum();
+    int memberCount = pool.countMembers();
     int maxGroupCount =
         Math.max(
-            Math.ceilDiv(memberCount * MAX_LOAD_PERCENT, 100 * zonesByGateway.size()),
-            memberCount / zonesByGateway.size() + MIN_EXTRA_GROUP_COUNT);
-    return slowGateways.isWorthJoining(spare, slow) && getGroupCount(spare) < maxGroupCount;
+            Math.ceilDiv(memberCount * MAX_LOAD_PERCENT, 100 * pool.getGatewayCount()),
+            memberCount / pool.getGatewayCount() + MIN_EXTRA_GROUP_COUNT);
+    return slowGateways.isWorthJoining(spare, slow) && pool.getGroupCount(spare) < maxGroupCount;
   }
 
   /**
@@ -146,13 +137,13 @@ final class MembershipPlanner {
     if (observation.getVoters(group).size() < current.size() || !keepsClients(group, leaving)) {
       return Optional.empty();
     }
-    return listSpares(current)
+    return pool.listSpares(current)
         .filter(isSuitable)
-        .sorted(Comparator.comparing(this::getGroupCount))
+        .sorted(Comparator.comparing(pool::getGroupCount))
         .map(
             spare ->
                 current.stream().map(member -> member.equals(leaving) ? spare : member).toList())
-        .filter(members -> countZones(members) >= countZones(current))
+        .filter(members -> pool.countZones(members) >= pool.countZones(current))
         .findFirst();
   }
 
@@ -171,15 +162,6 @@ final class MembershipPlanner {
         .allMatch(member -> bindingCounts.getOrDefault(member, 0) >= requiredCount);
   }
 
-  /** A spare shares a zone with a member only if no other zone is about to have one again. */
-  private boolean mayJoin(String spare, List<String> members) {
-    return isInOtherZone(spare, members)
-        || zonesByGateway.keySet().stream()
-            .filter(gateway -> isInOtherZone(gateway, members))
-            .filter(gateway -> !desired.drainedNodes().contains(gateway))
-            .allMatch(gateway -> getState(gateway) == State.ABANDONED);
-  }
-
   /** Former members that are up stay until the new ones have copied the history. */
   private Optional<MemberEdit> finishChange(GroupPlan group) {
     if (!group.isChangingMembers()) {
@@ -189,7 +171,7 @@ final class MembershipPlanner {
     Map<String, GatewayReport.GroupStatus> reports = observation.getMembers(group);
     boolean isHistoryAwaited =
         group.gateways().stream()
-            .anyMatch(host -> !target.gateways().contains(host) && !getState(host).isLost());
+            .anyMatch(host -> !target.gateways().contains(host) && !pool.getState(host).isLost());
     for (String member : target.gateways()) {
       GatewayReport.GroupStatus report = reports.get(member);
       if (report == null
@@ -207,11 +189,11 @@ final class MembershipPlanner {
    */
   private Stream<MemberEdit> listBalancingEdits(GroupPlan group) {
     List<String> current = group.targetMembership().gateways();
-    if (!current.stream().allMatch(gateway -> getState(gateway) == State.STABLE)) {
+    if (!current.stream().allMatch(gateway -> pool.getState(gateway) == State.STABLE)) {
       return Stream.empty();
     }
     return current.stream()
-        .sorted(Comparator.comparing(this::getGroupCount).reversed())
+        .sorted(Comparator.comparing(pool::getGroupCount).reversed())
         .flatMap(leaving -> findBalancedMembers(group, leaving).stream())
         .map(members -> startChange(group, members));
   }
@@ -220,46 +202,21 @@ final class MembershipPlanner {
     List<String> current = group.targetMembership().gateways();
     List<String> members = new ArrayList<>(current);
     members.remove(leaving);
-    String spare = findSpare(members, current).orElse(null);
-    if (spare == null || getState(spare) != State.STABLE) {
+    String spare = pool.findSpare(members, current).orElse(null);
+    if (spare == null || pool.getState(spare) != State.STABLE) {
       return Optional.empty();
     }
     members.add(spare);
-    long addedZoneCount = countZones(members) - countZones(current);
+    long addedZoneCount = pool.countZones(members) - pool.countZones(current);
     boolean isMoreEven =
-        getGroupCount(leaving) > getGroupCount(spare) + 1 && keepsClients(group, leaving);
+        pool.getGroupCount(leaving) > pool.getGroupCount(spare) + 1 && keepsClients(group, leaving);
     return addedZoneCount > 0 || (addedZoneCount == 0 && isMoreEven)
         ? Optional.of(members)
         : Optional.empty();
   }
 
-  /** Prefers a zone without one of {@code members}, then one that is not slow, then few groups. */
-  private Optional<String> findSpare(List<String> members, List<String> excluded) {
-    return listSpares(excluded)
-        .min(
-            Comparator.<String, Boolean>comparing(gateway -> !isInOtherZone(gateway, members))
-                .thenComparing(gateway -> getState(gateway) == State.SLOW)
-                .thenComparing(this::getGroupCount));
-  }
-
-  private Stream<String> listSpares(List<String> excluded) {
-    return zonesByGateway.keySet().stream()
-        .filter(gateway -> getState(gateway).isUp() && !excluded.contains(gateway))
-        .filter(gateway -> !desired.drainedNodes().contains(gateway));
-  }
-
-  /** A drained gateway that runs is better than no third member. */
-  private Optional<String> findDrainedSpare(List<String> members) {
-    return findSpare(members, members).isPresent()
-        ? Optional.empty()
-        : desired.drainedNodes().stream()
-            .filter(node -> getState(node).isUp() && !members.contains(node))
-            .findFirst();
-  }
-
   private MemberEdit startChange(GroupPlan group, List<String> members) {
-    addGroupCounts(group.targetMembership().gateways(), -1);
-    addGroupCounts(members, 1);
+    pool.moveGroup(group.targetMembership().gateways(), members);
     Membership target =
         new Membership(group.targetMembership().version() + 1, List.copyOf(members));
     return new MemberEdit(group.groupId(), target, false);
@@ -267,27 +224,6 @@ final class MembershipPlanner {
 
   private boolean hasMissingHistory(String gateway) {
     return requireNonNull(observation.gateways().get(gateway)).missingHistoryTickCount() > 0;
-  }
-
-  private boolean isInOtherZone(String gateway, List<String> members) {
-    String zone = requireNonNull(zonesByGateway.get(gateway));
-    return members.stream().noneMatch(member -> zone.equals(zonesByGateway.get(member)));
-  }
-
-  private long countZones(List<String> gateways) {
-    return gateways.stream().map(zonesByGateway::get).distinct().count();
-  }
-
-  private State getState(String gateway) {
-    return states.getOrDefault(gateway, State.ABANDONED);
-  }
-
-  private int getGroupCount(String gateway) {
-    return groupCountsByGateway.getOrDefault(gateway, 0);
-  }
-
-  private void addGroupCounts(List<String> gateways, int count) {
-    gateways.forEach(gateway -> groupCountsByGateway.merge(gateway, count, Integer::sum));
   }
 
   private Collection<GroupPlan> listGroups() {
