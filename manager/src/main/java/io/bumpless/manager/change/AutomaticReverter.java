@@ -4,12 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import io.bumpless.manager.LeaderContext;
 import io.bumpless.manager.cluster.Observation;
-import io.bumpless.manager.dispute.RegionConnections;
 import io.bumpless.manager.state.AdministrationLog;
 import io.bumpless.manager.state.Change;
 import io.bumpless.manager.state.ChangeQueue;
 import io.bumpless.manager.state.Deployment;
 import io.bumpless.manager.state.LogEntry;
+import io.bumpless.manager.state.Region;
 import io.bumpless.model.Network;
 import io.bumpless.model.plan.NetworkDiff;
 import io.bumpless.model.plan.NetworkGraph;
@@ -36,6 +36,15 @@ import org.jspecify.annotations.Nullable;
 public final class AutomaticReverter {
   /** A revert that a fault rolls back is submitted again, up to this count. */
   private static final int MAX_ATTEMPT_COUNT = 3;
+
+  /** The findings of one call of {@link #revertDefects}. */
+  private static final class Round {
+    final Map<DefectDetector.Defect, List<Change>> candidatesByDefect = new LinkedHashMap<>();
+    final Set<String> revertedIds = new HashSet<>();
+
+    /** These components count against no other change while their migration can be reverted. */
+    final Set<String> migratingNames = new HashSet<>();
+  }
 
   private final LeaderContext context;
   private final RemainingEdits remainingEdits = new RemainingEdits();
@@ -67,60 +76,63 @@ public final class AutomaticReverter {
     remainingEdits.updateIndex(context.getState().getChanges());
     Deployment deployment = context.getState().getDesired().deployment();
     DefectDetector detector = new DefectDetector(deployment, observation);
-    Map<DefectDetector.Defect, List<Change>> candidatesByDefect = new LinkedHashMap<>();
-    Set<String> revertedIds = new HashSet<>();
-    // No other change is blamed for these components while their migration can still be reverted.
-    Set<String> migratingNames = new HashSet<>();
+    Round round = new Round();
     for (DefectDetector.Defect defect : detector.findFailedMigrations()) {
-      findMigratingChange(defect)
-          .ifPresent(
-              change -> {
-                candidatesByDefect.put(defect, List.of(change));
-                List<String> names =
-                    hasFailedRevert(change, List.of())
-                        ? selectDependentEdits(change, defect)
-                        : List.of();
-                if (!hasFailedRevert(change, names)) {
-                  migratingNames.add(defect.component().name());
-                  if (!revertedIds.contains(change.getId())
-                      && proposeRevert(change, defect, names)) {
-                    revertedIds.add(change.getId());
-                  }
-                }
-              });
+      findMigratingChange(defect).ifPresent(change -> revertMigration(change, defect, round));
     }
     if (isWatching) {
-      for (DefectDetector.Defect defect : detector.findDefects()) {
-        List<Change> watching = findWatchingChanges(defect);
-        if (!watching.isEmpty()) {
-          candidatesByDefect.merge(
-              defect,
-              watching,
-              (first, more) -> Stream.concat(first.stream(), more.stream()).toList());
-        }
-      }
-      NetworkGraph graph = null;
-      for (DefectDetector.Defect defect : detector.findSustainedFailures()) {
-        graph = graph == null ? new NetworkGraph(deployment.network()) : graph;
-        findProducerChange(defect, graph)
-            .filter(change -> !hasFailedBefore(defect, change, detector))
-            .ifPresent(change -> candidatesByDefect.putIfAbsent(defect, List.of(change)));
-      }
+      addWatchedChanges(detector, deployment.network(), round);
     }
     Map<String, String> defectsByChange = new HashMap<>();
-    candidatesByDefect.forEach(
+    round.candidatesByDefect.forEach(
         (defect, candidates) -> {
           candidates.forEach(
               change -> defectsByChange.putIfAbsent(change.getId(), defect.description()));
           // If this revert fails, or the defect outlasts it, the next candidate follows.
           candidates.stream()
-              .filter(_ -> !migratingNames.contains(defect.component().name()))
+              .filter(_ -> !round.migratingNames.contains(defect.component().name()))
               .filter(change -> !hasFailedRevert(change, List.of()))
               .findFirst()
-              .filter(change -> revertedIds.add(change.getId()))
+              .filter(change -> round.revertedIds.add(change.getId()))
               .ifPresent(change -> proposeRevert(change, defect, List.of()));
         });
     return defectsByChange;
+  }
+
+  /**
+   * Reverts the whole {@code change}, or after that has failed, the edits that {@code defect}
+   * needs.
+   */
+  private void revertMigration(Change change, DefectDetector.Defect defect, Round round) {
+    round.candidatesByDefect.put(defect, List.of(change));
+    List<String> names =
+        hasFailedRevert(change, List.of()) ? selectDependentEdits(change, defect) : List.of();
+    if (!hasFailedRevert(change, names)) {
+      round.migratingNames.add(defect.component().name());
+      if (!round.revertedIds.contains(change.getId()) && proposeRevert(change, defect, names)) {
+        round.revertedIds.add(change.getId());
+      }
+    }
+  }
+
+  /** Adds the changes in whose automatic revert period a defect began. */
+  private void addWatchedChanges(DefectDetector detector, Network network, Round round) {
+    for (DefectDetector.Defect defect : detector.findDefects()) {
+      List<Change> watching = findWatchingChanges(defect);
+      if (!watching.isEmpty()) {
+        round.candidatesByDefect.merge(
+            defect,
+            watching,
+            (first, more) -> Stream.concat(first.stream(), more.stream()).toList());
+      }
+    }
+    NetworkGraph graph = null;
+    for (DefectDetector.Defect defect : detector.findSustainedFailures()) {
+      graph = graph == null ? new NetworkGraph(network) : graph;
+      findProducerChange(defect, graph)
+          .filter(change -> !hasFailedBefore(defect, change, detector))
+          .ifPresent(change -> round.candidatesByDefect.putIfAbsent(defect, List.of(change)));
+    }
   }
 
   /**
@@ -256,16 +268,20 @@ public final class AutomaticReverter {
   /** A revert whose wait for a dispute has timed out does not count. */
   private List<Change> listAttempts(Change change, List<String> selectedNames) {
     return streamReverts(change, selectedNames)
-        .filter(revert -> !RegionConnections.isDisputeWait(revert.result().reason()))
+        .filter(revert -> revert.result().disputedRegion() == null)
         .toList();
   }
 
   /** Another attempt would again overtake the changes that can end the dispute. */
   private boolean isPostponed(Change change, List<String> selectedNames) {
-    Deployment deployment = context.getState().getDesired().deployment();
     return streamReverts(change, selectedNames)
-        .anyMatch(
-            revert -> RegionConnections.isOngoingDisputeWait(revert.result().reason(), deployment));
+        .flatMap(revert -> Stream.ofNullable(revert.result().disputedRegion()))
+        .anyMatch(this::isDisputed);
+  }
+
+  private boolean isDisputed(String regionName) {
+    return Region.findAll(context.getState().getDesired().deployment()).stream()
+        .anyMatch(region -> region.findDispute() != null && region.getName().equals(regionName));
   }
 
   private boolean hasFailedRevert(Change change, List<String> selectedNames) {

@@ -10,6 +10,7 @@ import io.bumpless.manager.state.Change;
 import io.bumpless.manager.state.LogEntry;
 import io.bumpless.manager.state.Transition;
 import io.bumpless.protocol.api.ChangeState;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,17 +86,21 @@ abstract sealed class ChangeDriver permits PlanningDriver, PreparationDriver, Ac
 
   /** Rolls the change back, naming {@code waitReason}, once {@code transition} has timed out. */
   final void checkTimeout(Transition transition, String waitReason) {
+    describeTimeout(transition, waitReason).ifPresent(this::abort);
+  }
 
+  /** Returns the reason for an abort, if {@code transition} has timed out. */
+  final Optional<String> describeTimeout(Transition transition, String waitReason) {
     long overdueNs = getMonotonicNs() - stateStartNs - transition.timeoutUs() * 1000;
     // A new assignment that is on its way would briefly hide the lasting reason.
     boolean areNodesCurrent = context.monitor().observe().areAllNodesCurrent();
-    if (overdueNs > (areNodesCurrent ? 0 : PROPOSAL_RETRY_NS)) {
-      abort(
-          "preparation timed out after "
-              + transition.timeoutUs() / 1_000_000
-              + " s: "
-              + waitReason);
-    }
+    return overdueNs > (areNodesCurrent ? 0 : PROPOSAL_RETRY_NS)
+        ? Optional.of(
+            "preparation timed out after "
+                + transition.timeoutUs() / 1_000_000
+                + " s: "
+                + waitReason)
+        : Optional.empty();
   }
 
   final boolean isFirstNetwork() {

@@ -198,44 +198,11 @@ final class PlanningDriver extends ChangeDriver {
     if (waitsForOtherChange(plan)) {
       return;
     }
-    if (plan.transition() != null) {
-      Optional<String> waitReason =
-          RegionConnections.describeSpreadDispute(
-              context.getState().getDesired(), plan.transition());
-      context
-          .waitReasonsByQueuedChange()
-          .compute(change.getId(), (_, _) -> waitReason.orElse(null));
-      if (waitReason.isPresent()) {
-        planningStep = PlanningStep.INSPECTED;
-        pause(PROPOSAL_RETRY_NS);
-        checkTimeout(plan.transition(), waitReason.get());
-        return;
+    Transition planned = plan.transition();
+    if (planned != null) {
+      if (!waitsForDispute(planned) && !waitsForCut(planned)) {
+        startPlan(plan, planned, replacement, review);
       }
-      if (waitsForCut(plan.transition())) {
-        return;
-      }
-      if (!plan.earlyMoves().isEmpty()) {
-        planningStep = PlanningStep.MOVING;
-        planWithMoves = plan;
-        earlyMoves = new EarlyMoves(plan.earlyMoves(), plan.transition().epoch() - 1);
-        advanceMoves(earlyMoves, plan);
-        return;
-      }
-      HolderSelector holders = context.createHolderSelector();
-      var originsByStream = replacement.getOriginsByStream(plan.transition());
-      originsByStream.replaceAll((_, snapshot) -> holders.addHolders(snapshot));
-      propose(
-          new LogEntry.Prepare(
-              plan.transition().withoutUneditedGroups(),
-              originsByStream,
-              RestorePoints.planRestorePoint(
-                  change,
-                  plan.transition(),
-                  !plan.report().deletedState().isEmpty(),
-                  context.getState().getDesired().deployment(),
-                  holders),
-              review.listWarnings(plan.report(), replacement),
-              baseVersion));
     } else if (placementRetry.isRetryRequired(plan)) {
       planningStep = PlanningStep.INSPECTED;
       pause(PlacementRetry.INTERVAL_NS);
@@ -245,6 +212,53 @@ final class PlanningDriver extends ChangeDriver {
     } else {
       refuse(plan.report().refusals());
     }
+  }
+
+  /** Starts the early moves of {@code plan}, or proposes its transition if it needs none. */
+  private void startPlan(
+      Plan plan, Transition planned, StateReplacement replacement, PlanReview review) {
+    if (!plan.earlyMoves().isEmpty()) {
+      planningStep = PlanningStep.MOVING;
+      planWithMoves = plan;
+      earlyMoves = new EarlyMoves(plan.earlyMoves(), planned.epoch() - 1);
+      advanceMoves(earlyMoves, plan);
+      return;
+    }
+    HolderSelector holders = context.createHolderSelector();
+    var originsByStream = replacement.getOriginsByStream(planned);
+    originsByStream.replaceAll((_, snapshot) -> holders.addHolders(snapshot));
+    propose(
+        new LogEntry.Prepare(
+            planned.withoutUneditedGroups(),
+            originsByStream,
+            RestorePoints.planRestorePoint(
+                change,
+                planned,
+                !plan.report().deletedState().isEmpty(),
+                context.getState().getDesired().deployment(),
+                holders),
+            review.listWarnings(plan.report(), replacement),
+            baseVersion));
+  }
+
+  /** Plans again later if {@code planned} would connect a disputed region to another. */
+  private boolean waitsForDispute(Transition planned) {
+    String region =
+        RegionConnections.findDisputedRegion(context.getState().getDesired(), planned).orElse(null);
+    if (region == null) {
+      context.waitReasonsByQueuedChange().remove(change.getId());
+      return false;
+    }
+    String waitReason =
+        "the dispute of region %s must end first, because the change connects it to another region"
+            .formatted(region);
+    context.waitReasonsByQueuedChange().put(change.getId(), waitReason);
+    planningStep = PlanningStep.INSPECTED;
+    pause(PROPOSAL_RETRY_NS);
+    LogEntry.Origin origin = context.createOrigin(LogEntry.Origin.MANAGER);
+    describeTimeout(planned, waitReason)
+        .ifPresent(reason -> propose(new LogEntry.Abort(change.getId(), reason, origin, region)));
+    return true;
   }
 
   /** Starts to wait if {@code plan} conflicts with a transition, or an earlier change does. */

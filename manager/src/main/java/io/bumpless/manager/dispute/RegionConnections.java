@@ -13,14 +13,11 @@ import java.util.stream.Collectors;
 
 /** Finds the changes that would make a region without a dispute wait for one. */
 public final class RegionConnections {
-  private static final String WAIT_REASON_PREFIX = "the dispute of region ";
-  private static final String WAIT_REASON_SUFFIX =
-      " must end first, because the change connects it to another region";
 
   private RegionConnections() {}
 
-  /** Returns why {@code planned} must wait, if it would connect a disputed region to another. */
-  public static Optional<String> describeSpreadDispute(DesiredState desired, Transition planned) {
+  /** Returns the name of a disputed region that {@code planned} would connect to another. */
+  public static Optional<String> findDisputedRegion(DesiredState desired, Transition planned) {
     Deployment deployment = desired.deployment();
     if (deployment.components().values().stream()
         .allMatch(component -> component.trust().dispute() == null)) {
@@ -34,22 +31,7 @@ public final class RegionConnections {
         .flatMap(List::stream)
         .filter(part -> part.findDispute() != null)
         .findFirst()
-        .map(part -> WAIT_REASON_PREFIX + part.getName() + WAIT_REASON_SUFFIX);
-  }
-
-  /** Returns true if {@code reason} ends with a result of {@link #describeSpreadDispute}. */
-  public static boolean isDisputeWait(String reason) {
-    return reason.endsWith(WAIT_REASON_SUFFIX);
-  }
-
-  /** Returns true if such a {@code reason} names a region that still has a dispute. */
-  public static boolean isOngoingDisputeWait(String reason, Deployment deployment) {
-    return isDisputeWait(reason)
-        && Region.findAll(deployment).stream()
-            .filter(region -> region.findDispute() != null)
-            .anyMatch(
-                region ->
-                    reason.endsWith(WAIT_REASON_PREFIX + region.getName() + WAIT_REASON_SUFFIX));
+        .map(Region::getName);
   }
 
   private static List<Region> listAppliedRegions(DesiredState desired, Region region) {

@@ -74,6 +74,7 @@ public record Change(
    * @param outageEndTick at least the activation tick; 0 if an earlier release applied the change,
    *     and no outage followed
    * @param hasOpenOutage true if the ticks from {@code outageEndTick} on do not count either
+   * @param disputedRegion the region for whose dispute the change has waited until its timeout
    */
   public record Result(
       long finishedUs,
@@ -82,9 +83,34 @@ public record Change(
       @Nullable Details details,
       @Since(3) long outageTickCount,
       @Since(3) long outageEndTick,
-      @Since(3) boolean hasOpenOutage) {
+      @Since(3) boolean hasOpenOutage,
+      @Since(4) @Nullable String disputedRegion) {
     public Result(long finishedUs, Epoch epoch, String reason, @Nullable Details details) {
-      this(finishedUs, epoch, reason, details, 0, 0, false);
+      this(finishedUs, epoch, reason, details, 0, 0, false, null);
+    }
+
+    static Result ofAbort(LogEntry.Abort abort) {
+      return new Result(
+          abort.origin().unixUs(),
+          new Epoch(0, 0),
+          abort.reason(),
+          null,
+          0,
+          0,
+          false,
+          abort.disputedRegion());
+    }
+
+    static Result ofActivation(LogEntry.Apply apply, Details details) {
+      return new Result(
+          apply.unixUs(),
+          apply.epoch(),
+          "",
+          details,
+          0,
+          apply.epoch().activationTick(),
+          false,
+          null);
     }
 
     /** Returns the ticks from the activation to {@code tick}, without outages. */
@@ -110,7 +136,8 @@ public record Change(
               details,
               outageTickCount + addedCount,
               outage.endTick(),
-              outage.isOpen());
+              outage.isOpen(),
+              disputedRegion);
     }
   }
 

@@ -6,7 +6,6 @@ import io.bumpless.manager.migration.SupersededTransitions;
 import io.bumpless.manager.state.LogEntry.Origin;
 import io.bumpless.model.Network;
 import io.bumpless.model.plan.NetworkDiff;
-import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.api.ChangeState;
 import io.bumpless.protocol.api.ChangeStatus;
 import io.bumpless.protocol.api.NetworkHistory;
@@ -143,7 +142,7 @@ final class ChangeLifecycle {
     finishChange(
         index,
         change.withState(isQueued ? ChangeState.REFUSED : ChangeState.ROLLED_BACK, abort.origin()),
-        new Change.Result(abort.origin().unixUs(), new Epoch(0, 0), abort.reason(), null));
+        Change.Result.ofAbort(abort));
   }
 
   private void applyChange(long index, Transition transition, LogEntry.Apply apply) {
@@ -167,14 +166,9 @@ final class ChangeLifecycle {
     finishChange(
         index,
         audited.withState(ChangeState.APPLIED, change.decision()),
-        new Change.Result(
-            apply.unixUs(),
-            apply.epoch(),
-            "",
-            new Change.Details(diff, transition.listSubstations(), true, apply.failingNames()),
-            0,
-            apply.epoch().activationTick(),
-            false));
+        Change.Result.ofActivation(
+            apply,
+            new Change.Details(diff, transition.listSubstations(), true, apply.failingNames())));
   }
 
   /** Updates the signals, the audit record and the history, before the desired state changes. */

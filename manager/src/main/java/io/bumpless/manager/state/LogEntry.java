@@ -147,8 +147,18 @@ public sealed interface LogEntry {
     }
   }
 
-  /** Refuses a queued change, or rolls back an uncommitted one. */
-  record Abort(String changeId, String reason, Origin origin) implements LogEntry {}
+  /**
+   * Refuses a queued change, or rolls back an uncommitted one.
+   *
+   * @param disputedRegion see {@link Change.Result}
+   */
+  record Abort(
+      String changeId, String reason, Origin origin, @Since(4) @Nullable String disputedRegion)
+      implements LogEntry {
+    public Abort(String changeId, String reason, Origin origin) {
+      this(changeId, reason, origin, null);
+    }
+  }
 
   /**
    * Changes hosts and records cuts, as planned for the desired state of {@code baseVersion}.
