@@ -130,10 +130,14 @@ final class ManagerFixture {
   }
 
   static byte[] encodeInFormatTwo(LogEntry entry) {
+    return encodeInFormat(2, entry);
+  }
+
+  static byte[] encodeInFormat(int version, LogEntry entry) {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    bytes.write(2);
+    bytes.write(version);
     try (DeflaterOutputStream compressed = new DeflaterOutputStream(bytes)) {
-      compressed.write(Codec.of(LogEntry.class, 2).encode(entry));
+      compressed.write(Codec.of(LogEntry.class, version).encode(entry));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
