@@ -8,159 +8,153 @@ import io.bumpless.protocol.api.RestoreRequest;
 import io.bumpless.protocol.api.SnapshotQuery;
 import io.bumpless.protocol.api.StateExportRequest;
 import io.bumpless.protocol.api.StateImport;
+import io.bumpless.protocol.api.StateService;
 import io.bumpless.protocol.http.ApiLimits;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Maps the export and import operations of docs/http-api.md to a {@link
- * io.bumpless.protocol.api.StateService}. State may be confidential, so a viewer cannot read it.
+ * Maps the export and import operations of docs/http-api.md to a {@link StateService}. State may be
+ * confidential, so a viewer cannot read it.
  */
 final class StateRoutes {
-  private StateRoutes() {}
+  private final OperatorService service;
+  private final List<Route> routes = new ArrayList<>();
+
+  @FunctionalInterface
+  private interface Operation<T> {
+    CompletableFuture<T> startRequest(StateService states, Request request) throws IOException;
+  }
+
+  private StateRoutes(OperatorService service) {
+    this.service = service;
+  }
 
   static List<Route> createRoutes(OperatorService service) {
-    return List.of(
-        createRoute(
-            "GET",
-            "/cut",
-            _ -> Response.ofJson(awaitResult(service.getStateService().describeCut()))),
-        createRoute(
-            "GET",
-            "/audit-record",
-            _ ->
-                new Response(
-                    200,
-                    "application/octet-stream",
-                    awaitResult(service.getStateService().readAuditRecord()).get())),
-        Route.of(
-            "PUT",
-            ApiLimits.VERSION_PATH + "/audit-record",
-            Permission.ADMINISTER,
-            request ->
-                awaitCompletion(
-                    service
-                        .getStateService()
-                        .restoreAuditRecord(request.user(), request.readBody()))),
-        createRoute(
-            "POST",
-            "/state-exports",
-            request ->
-                Response.ofJson(
-                    awaitResult(
-                        service
-                            .getStateService()
-                            .startExport(
-                                request.user(), request.readJson(StateExportRequest.class))))),
-        createRoute(
-            "GET",
-            "/state-exports/{id}",
-            request ->
-                Response.ofJson(
-                    awaitResult(
-                        service
-                            .getStateService()
-                            .describeExport(getWorker(request), request.getPathNumber())))),
-        createRoute(
-            "GET",
-            "/state-exports/{id}/content",
-            request ->
-                new Response(
-                    200,
-                    "application/octet-stream",
-                    awaitResult(
-                        service
-                            .getStateService()
-                            .readExport(
-                                getWorker(request), request.getPathNumber(), getOffset(request))))),
-        createRoute(
-            "DELETE",
-            "/state-exports/{id}",
-            request ->
-                awaitCompletion(
-                    service
-                        .getStateService()
-                        .deleteExport(getWorker(request), request.getPathNumber()))),
-        createRoute(
-            "POST",
-            "/snapshot-queries",
-            request ->
-                Response.ofJson(
-                    awaitResult(
-                        service
-                            .getStateService()
-                            .findSnapshots(
-                                request.user(), request.readJson(SnapshotQuery.class))))),
-        createRoute(
-            "GET",
-            "/snapshot-content",
-            request ->
-                new Response(
-                    200,
-                    "application/octet-stream",
-                    awaitResult(
-                        service
-                            .getStateService()
-                            .readSnapshot(
-                                getWorker(request),
-                                (int) request.getQueryNumber("stream_id", Integer.MAX_VALUE, 0),
-                                request.getQueryNumber("tick", Long.MAX_VALUE, 0),
-                                getOffset(request))))),
-        Route.of(
-            "POST",
-            ApiLimits.VERSION_PATH + "/restores",
-            Permission.ADMINISTER,
-            request ->
-                awaitCompletion(
-                    service
-                        .getStateService()
-                        .startRestore(request.readJson(RestoreRequest.class)))),
-        createRoute(
-            "POST",
-            "/state-imports",
-            request ->
-                awaitCompletion(
-                    service
-                        .getStateService()
-                        .startImport(request.user(), request.readJson(StateImport.class)))),
-        createRoute(
-            "GET",
-            "/state-imports",
-            _ -> Response.ofJson(awaitResult(service.getStateService().listImports()))),
-        createRoute(
-            "PUT",
-            "/state-imports/{id}/content",
-            request ->
-                awaitCompletion(
-                    service
-                        .getStateService()
-                        .writeImport(
-                            request.getPathNumber(), getOffset(request), request.readBody()))),
-        createRoute(
-            "GET",
-            "/state-imports/{id}/copies",
-            request ->
-                Response.ofJson(
-                    awaitResult(
-                        service.getStateService().countImportCopies(request.getPathNumber())))),
-        createRoute(
-            "DELETE",
-            "/state-imports/{id}",
-            request ->
-                awaitCompletion(
-                    service
-                        .getStateService()
-                        .deleteImport(request.user(), request.getPathNumber()))));
+    StateRoutes builder = new StateRoutes(service);
+    builder.addBackups();
+    builder.addExports();
+    builder.addImports();
+    return builder.routes;
   }
 
-  private static Route createRoute(String method, String path, Route.Handler handler) {
-    return Route.of(method, ApiLimits.VERSION_PATH + path, Permission.SUBMIT, handler);
+  private void addBackups() {
+    addRoute("GET", "/cut", replyWithJson((states, _) -> states.describeCut()));
+    addRoute(
+        "GET",
+        "/audit-record",
+        _ -> createBinaryResponse(awaitResult(service.getStateService().readAuditRecord()).get()));
+    addRoute(
+        "POST",
+        "/snapshot-queries",
+        replyWithJson(
+            (states, request) ->
+                states.findSnapshots(request.user(), request.readJson(SnapshotQuery.class))));
+    addRoute("GET", "/snapshot-content", replyWithBytes(StateRoutes::readSnapshot));
+    addRoute(
+        "PUT",
+        "/audit-record",
+        Permission.ADMINISTER,
+        replyWithEmptyJson(
+            (states, request) -> states.restoreAuditRecord(request.user(), request.readBody())));
+    addRoute(
+        "POST",
+        "/restores",
+        Permission.ADMINISTER,
+        replyWithEmptyJson(
+            (states, request) -> states.startRestore(request.readJson(RestoreRequest.class))));
   }
 
-  private static Response awaitCompletion(CompletableFuture<?> completion) throws IOException {
-    return Response.ofJson(awaitResult(completion.thenApply(_ -> Map.of())));
+  private void addExports() {
+    addRoute(
+        "POST",
+        "/state-exports",
+        replyWithJson(
+            (states, request) ->
+                states.startExport(request.user(), request.readJson(StateExportRequest.class))));
+    addRoute(
+        "GET",
+        "/state-exports/{id}",
+        replyWithJson(
+            (states, request) ->
+                states.describeExport(getWorker(request), request.getPathNumber())));
+    addRoute(
+        "GET",
+        "/state-exports/{id}/content",
+        replyWithBytes(
+            (states, request) ->
+                states.readExport(
+                    getWorker(request), request.getPathNumber(), getOffset(request))));
+    addRoute(
+        "DELETE",
+        "/state-exports/{id}",
+        replyWithEmptyJson(
+            (states, request) -> states.deleteExport(getWorker(request), request.getPathNumber())));
+  }
+
+  private void addImports() {
+    addRoute(
+        "POST",
+        "/state-imports",
+        replyWithEmptyJson(
+            (states, request) ->
+                states.startImport(request.user(), request.readJson(StateImport.class))));
+    addRoute("GET", "/state-imports", replyWithJson((states, _) -> states.listImports()));
+    addRoute(
+        "PUT",
+        "/state-imports/{id}/content",
+        replyWithEmptyJson(
+            (states, request) ->
+                states.writeImport(
+                    request.getPathNumber(), getOffset(request), request.readBody())));
+    addRoute(
+        "GET",
+        "/state-imports/{id}/copies",
+        replyWithJson((states, request) -> states.countImportCopies(request.getPathNumber())));
+    addRoute(
+        "DELETE",
+        "/state-imports/{id}",
+        replyWithEmptyJson(
+            (states, request) -> states.deleteImport(request.user(), request.getPathNumber())));
+  }
+
+  private void addRoute(String method, String path, Route.Handler handler) {
+    addRoute(method, path, Permission.SUBMIT, handler);
+  }
+
+  private void addRoute(String method, String path, Permission permission, Route.Handler handler) {
+    routes.add(Route.of(method, ApiLimits.VERSION_PATH + path, permission, handler));
+  }
+
+  private <T> Route.Handler replyWithJson(Operation<T> operation) {
+    return request ->
+        Response.ofJson(awaitResult(operation.startRequest(service.getStateService(), request)));
+  }
+
+  private <T> Route.Handler replyWithEmptyJson(Operation<T> operation) {
+    return replyWithJson(
+        (states, request) -> operation.startRequest(states, request).thenApply(_ -> Map.of()));
+  }
+
+  private Route.Handler replyWithBytes(Operation<byte[]> operation) {
+    return request ->
+        createBinaryResponse(
+            awaitResult(operation.startRequest(service.getStateService(), request)));
+  }
+
+  private static Response createBinaryResponse(byte[] body) {
+    return new Response(200, "application/octet-stream", body);
+  }
+
+  private static CompletableFuture<byte[]> readSnapshot(StateService states, Request request) {
+    return states.readSnapshot(
+        getWorker(request),
+        (int) request.getQueryNumber("stream_id", Integer.MAX_VALUE, 0),
+        request.getQueryNumber("tick", Long.MAX_VALUE, 0),
+        getOffset(request));
   }
 
   private static String getWorker(Request request) {
