@@ -47,17 +47,11 @@ public final class Instance {
   private boolean hasFailedInput;
 
   /**
-   * Loads {@code definition}, which a cluster has admitted, from {@code code}.
+   * Loads {@code definition}, which a cluster has admitted, from {@code code}. It shares static
+   * scratch space within {@code scope}. Unless that is PRIVATE or BACKGROUND, only one thread may
+   * advance a builder of {@link #createState}.
    *
    * @throws ComponentException if the type is unknown or refuses the definition
-   */
-  public Instance(ComponentCode code, ComponentDefinition definition, Timing timing) {
-    this(code, definition, timing, ClassScope.PRIVATE);
-  }
-
-  /**
-   * Like the other overload, but shares static scratch space within {@code scope}. Unless that is
-   * PRIVATE or BACKGROUND, only one thread may advance a builder of {@link #createState}.
    */
   public Instance(
       ComponentCode code, ComponentDefinition definition, Timing timing, ClassScope scope) {

@@ -56,11 +56,6 @@ public final class State implements AutoCloseable {
     return LongStream.of(tables.getRecordCounts()).boxed().toList();
   }
 
-  /** Returns the size to which the tables can grow. */
-  public long getMaxSizeBytes() {
-    return tables.getLayout().getMaxSizeBytes();
-  }
-
   /** Returns the format, as in the profile of an instance. */
   public String getFormat() {
     return tables.getLayout().toString();

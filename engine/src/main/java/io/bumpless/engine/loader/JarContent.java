@@ -1,10 +1,8 @@
 package io.bumpless.engine.loader;
 
 import io.bumpless.model.Sha256;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.util.HexFormat;
@@ -20,15 +18,6 @@ public final class JarContent {
       Pattern.compile(".*/|META-INF/(MANIFEST\\.MF|maven/.*)");
 
   private JarContent() {}
-
-  /** Like the other overload, for a JAR on the heap. */
-  public static String computeDigest(byte[] jar) {
-    try {
-      return computeDigest(new ByteArrayInputStream(jar));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
 
   /**
    * Returns a SHA-256 that the order, times and compression of the entries do not affect, and

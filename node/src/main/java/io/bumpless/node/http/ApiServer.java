@@ -80,10 +80,6 @@ public final class ApiServer implements AutoCloseable {
     origins.updateCluster(cluster);
   }
 
-  public InetSocketAddress getAddress() {
-    return server.getAddress();
-  }
-
   @Override
   public void close() {
     server.stop(0);

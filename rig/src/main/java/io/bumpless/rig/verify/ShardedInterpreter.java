@@ -93,10 +93,6 @@ final class ShardedInterpreter implements AutoCloseable {
     return dueOutputs.containsKey(producer);
   }
 
-  Value getOutput(String component) {
-    return getShard(component).getOutput(component);
-  }
-
   Value getCommand(String substation) {
     return getShard(substation).getCommand(substation);
   }
