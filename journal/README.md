@@ -120,6 +120,7 @@ rig scenarios that are not in this repository, and "the checker" is a verifier o
 - [Real-time scheduling of the event loops](real-time-scheduling.md)
 - [Workers with one core](one-core-workers.md)
 - [Deleting files without stalling fsyncs](file-deletion.md)
+- [Stalls from the page cache's writeback](page-cache-writeback.md)
 - [What limits a move of 2 GiB](move-speed.md)
 - [Recovering lost replicas with little spare CPU time](recovery-under-load.md)
 - [A resuming worker on shared cores](resuming-worker.md)

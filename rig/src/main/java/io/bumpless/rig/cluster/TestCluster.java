@@ -49,6 +49,7 @@ public final class TestCluster implements TargetCluster, Closeable {
 
   /** Starts every node of {@code scenario}, and waits until all are ready. */
   public void startNodes(Scenario scenario) throws IOException, InterruptedException {
+    syncFileSystem();
     LoopbackAddresses addresses = new LoopbackAddresses();
     Cluster cluster =
         scenario.zones().applyTo(LocalCluster.createLayout(scenario.cluster(), addresses));
@@ -91,6 +92,18 @@ public final class TestCluster implements TargetCluster, Closeable {
     try (watchdog) {
       relay.close();
     }
+  }
+
+  /**
+   * Writes what a build or an earlier run has left in the page cache. The kernel would do that
+   * during this run, and stall the fsyncs of all gateways (journal/page-cache-writeback.md).
+   */
+  private void syncFileSystem() throws IOException, InterruptedException {
+    // A failure leaves the run valid, and its message on stderr.
+    new ProcessBuilder("sync", "-f", directory.path().toString())
+        .redirectError(ProcessBuilder.Redirect.INHERIT)
+        .start()
+        .waitFor();
   }
 
   private NodeLog startNode(Member member, List<String> hosts) throws IOException {

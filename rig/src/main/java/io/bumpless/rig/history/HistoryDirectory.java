@@ -1,5 +1,10 @@
 package io.bumpless.rig.history;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.DSYNC;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -16,7 +21,9 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.dataformat.csv.CsvGenerator;
 import com.fasterxml.jackson.dataformat.csv.CsvMapper;
 import com.fasterxml.jackson.dataformat.csv.CsvParser;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
@@ -33,6 +40,13 @@ public record HistoryDirectory(Path path) {
   private static final String VERDICT = "verdict.json";
   private static final String REPORT = "report.html";
   private static final String TIMING = "timing.md";
+
+  /**
+   * The kernel would write half a minute of rows in one burst, which delays the fsyncs of the
+   * measured gateways (journal/page-cache-writeback.md).
+   */
+  private static final int SYNC_INTERVAL_BYTES = 1 << 20;
+
   private static final JsonMapper JSON =
       buildMapper(
           JsonMapper.builder()
@@ -107,9 +121,11 @@ public record HistoryDirectory(Path path) {
   }
 
   private SequenceWriter writeCsv(String name, Class<?> type) throws IOException {
+    OutputStream file =
+        Files.newOutputStream(path.resolve(name), CREATE, TRUNCATE_EXISTING, WRITE, DSYNC);
     return CSV.writerFor(type)
         .with(CSV.schemaFor(type).withHeader())
-        .writeValues(path.resolve(name).toFile());
+        .writeValues(new BufferedOutputStream(file, SYNC_INTERVAL_BYTES));
   }
 
   private <T> MappingIterator<T> readCsv(String name, Class<T> type) throws IOException {

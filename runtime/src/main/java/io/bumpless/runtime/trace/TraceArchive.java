@@ -15,13 +15,19 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The newest part of a node's trace, in its data directory. Nothing depends on it, so it is never
- * synced, and a failed write only loses events. One thread uses it.
+ * The newest part of a node's trace, in its data directory. Nothing depends on it, so a power loss
+ * or a failed write only loses events. One thread uses it.
  */
 public final class TraceArchive {
   private static final Logger LOGGER = LoggerFactory.getLogger(TraceArchive.class);
 
   private static final int MAX_SEGMENT_COUNT = 64;
+
+  /**
+   * The kernel would write half a minute of all traces in one burst, which delays every fsync on
+   * the disk (journal/page-cache-writeback.md).
+   */
+  private static final int SYNC_INTERVAL_BYTES = 256 << 10;
 
   /** The archive uses at most this fraction of its file system, and stops with less free space. */
   private static final int FILE_SYSTEM_SHARE_DIVISOR = 100;
@@ -58,6 +64,9 @@ public final class TraceArchive {
       try (StorageFile file = storage.open(segmentName, Storage.AccessPattern.RANDOM)) {
         file.write(segmentOffset, frame);
         segmentOffset += frame.limit();
+        if (segmentOffset % SYNC_INTERVAL_BYTES < frame.limit()) {
+          file.sync();
+        }
       }
       hasFailed = false;
     } catch (IOException e) {

@@ -14,6 +14,7 @@ import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Role;
 import io.bumpless.runtime.Storage;
 import io.bumpless.runtime.StorageFile;
+import io.bumpless.runtime.simulation.MemoryStorage;
 import io.bumpless.runtime.simulation.SimulatedNode;
 import io.bumpless.runtime.simulation.Simulation;
 import java.io.IOException;
@@ -21,6 +22,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -108,6 +110,21 @@ class TraceArchiveTest {
 
     assertThat(queryTick(damagedTick).events()).isEmpty();
     assertThat(queryTick(damagedTick + 100).events()).hasSize(EVENTS_PER_TICK);
+  }
+
+  @Test
+  void syncsOncePer256KiB() {
+    MemoryStorage storage = new MemoryStorage();
+    TraceArchive archive = new TraceArchive(storage, "worker-0", 128 << 20, () -> USAGE);
+    byte[] events = new byte[10 << 10];
+    new Random(1).nextBytes(events);
+
+    for (int index = 0; index < 110; index++) {
+      archive.appendBlock(
+          new TraceFile.Period(index, index + 1), new TraceBlock(TIMING, 0, List.of(), 1, events));
+    }
+
+    assertThat(storage.getSyncCount()).isEqualTo(4);
   }
 
   private static Role createWorker(Environment environment) {
