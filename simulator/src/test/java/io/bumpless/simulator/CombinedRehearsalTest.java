@@ -1,5 +1,7 @@
 package io.bumpless.simulator;
 
+import org.junit.jupiter.api.Test;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bumpless.model.ComponentDefinition;
@@ -81,6 +83,26 @@ class CombinedRehearsalTest {
     fixture.simulation.runFor(Duration.ofSeconds(2));
 
     checkResult(requests.getFirst(), newBytes);
+  }
+
+  /** The workers load the added component long before they are asked to rehearse it. */
+  @Test
+  void anAddedComponentIsRehearsedAfterThePredecessorThatAltersItsDelayedInput() {
+    Route route = Route.DELAYED_THEN_SAME_TICK;
+    ChangeRequest first = startNetwork(route, false, 32, false).getFirst();
+    Network base = createNetwork(route, OLD_BYTES, 0);
+    List<ComponentSpec> components = new ArrayList<>(base.components());
+    ComponentSpec added = createComponent("added", "consumer", null, 0, Long.BYTES);
+    components.add(new ComponentSpec(added.definition(), 2, List.of("worker-0", "worker-1")));
+    ChangeRequest second =
+        new ChangeRequest("second", base.withComponents(components), null, false, "")
+            .withBase(base);
+
+    List.of(first, second).forEach(this::fetchStatus);
+    fixture.simulation.runFor(Duration.ofSeconds(2));
+
+    assertThat(List.of(first, second))
+        .allMatch(request -> fetchStatus(request).state() == ChangeState.APPLIED);
   }
 
   private void checkResult(ChangeRequest request, int newBytes) {

@@ -48,7 +48,7 @@ final class EpochPreparation {
             new RehearsalExchange(services, plan.epoch, RehearsalPass.CONTROLLED));
     this.onProgress = onProgress;
     revisions = new RevisionTracker(plan.epoch);
-    services.jobs().scheduleBookkeeping(startAction);
+    startPlan();
   }
 
   /** A repair can add components to this worker while their change prepares. */
@@ -57,7 +57,7 @@ final class EpochPreparation {
       plan = newPlan;
       revisions.retainRevisions(plan.revisedIds);
       closeRounds();
-      services.jobs().scheduleBookkeeping(startAction);
+      startPlan();
     }
   }
 
@@ -97,15 +97,8 @@ final class EpochPreparation {
     }
   }
 
-  /** A migration progresses, and can fail on a live write, without any event. */
   void checkTimeouts() {
-    plan.revisedIds.forEachInt(
-        streamId -> {
-          Replica replica = replicas.findReplica(streamId);
-          if (replica != null && replica.getRevisions().getHandoff() != null) {
-            replicas.runBetweenTicks(streamId, () -> handleReplicaChange(replica));
-          }
-        });
+    pollRevisions();
     rounds.values().forEach(RehearsalRound::checkTimeouts);
   }
 
@@ -138,6 +131,21 @@ final class EpochPreparation {
     return revisions.getMigrations();
   }
 
+  /**
+   * Reads what no event reports: a replica can have prepared before its plan arrived, and a
+   * migration progresses, and can fail on a live write.
+   */
+  private void pollRevisions() {
+    plan.revisedIds.forEachInt(
+        streamId -> {
+          Replica replica = replicas.findReplica(streamId);
+          if (replica != null
+              && (!revisions.isPrepared(streamId) || replica.getRevisions().getHandoff() != null)) {
+            replicas.runBetweenTicks(streamId, () -> handleReplicaChange(replica));
+          }
+        });
+  }
+
   private boolean isReady(int streamId) {
     return (!plan.revisedIds.contains(streamId) || revisions.isPrepared(streamId))
         && (!plan.rehearsedIds.contains(streamId) || results.isRehearsed(streamId));
@@ -151,6 +159,11 @@ final class EpochPreparation {
 
   private RehearsalExchange getExchange(RehearsalPass pass) {
     return requireNonNull(exchanges.get(pass));
+  }
+
+  private void startPlan() {
+    pollRevisions();
+    services.jobs().scheduleBookkeeping(startAction);
   }
 
   private void startRounds() {
