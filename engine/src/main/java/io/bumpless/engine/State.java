@@ -1,5 +1,6 @@
 package io.bumpless.engine;
 
+import io.bumpless.engine.state.PendingOutput;
 import io.bumpless.engine.memory.Words;
 import io.bumpless.engine.state.Backoff;
 import io.bumpless.engine.state.FrozenTables;
@@ -26,6 +27,7 @@ public final class State implements AutoCloseable {
   private Backoff backoff;
   private long historyHash;
   private SortedMap<String, HeldValue> heldValues = Collections.emptySortedMap();
+  private List<PendingOutput> pendingOutputs = List.of();
 
   /** The content at the start of the write log. */
   private volatile @Nullable FrozenTables logStart;
@@ -77,6 +79,15 @@ public final class State implements AutoCloseable {
 
   void setHeldValues(SortedMap<String, HeldValue> heldValues) {
     this.heldValues = heldValues;
+  }
+
+  /** Returns the component's outputs that are not due yet. The worker maintains them. */
+  public List<PendingOutput> getPendingOutputs() {
+    return pendingOutputs;
+  }
+
+  public void setPendingOutputs(List<PendingOutput> pendingOutputs) {
+    this.pendingOutputs = List.copyOf(pendingOutputs);
   }
 
   /** Returns a snapshot of the current content. Call it between steps. */
@@ -160,7 +171,7 @@ public final class State implements AutoCloseable {
 
   private byte[] encodeHeader() {
     return new SnapshotHeader(
-            tables.getLayout(), tables.getRecordCounts(), backoff, historyHash, heldValues)
+            tables.getLayout(), tables.getRecordCounts(), backoff, historyHash, heldValues, pendingOutputs)
         .encode();
   }
 

@@ -73,6 +73,7 @@ public abstract sealed class StateBuilder extends ReferenceCounted
     State state = new State(tableSet, completeHeader.backoff());
     state.setHistoryHash(completeHeader.historyHash());
     state.setHeldValues(completeHeader.heldValues());
+    state.setPendingOutputs(completeHeader.pendingOutputs());
     return state;
   }
 

@@ -68,6 +68,7 @@ public record WorkerAssignment(
    *     with which a younger component begins; null for the initial state
    * @param restartGeneration rises when a resolution invalidates everything that was computed since
    *     the cut
+   * @param selectedTick the last tick after which a resolution has selected its state, or 0
    * @param halt set while a dispute affects the component
    */
   public record ComponentPlan(
@@ -81,6 +82,7 @@ public record WorkerAssignment(
       TransferMessage.@Nullable Selector baseSnapshot,
       List<ForcedFailure> failures,
       long restartGeneration,
+      @Since(4) long selectedTick,
       @Nullable Halt halt) {
     public ComponentPlan withCut(
         long newCutTick, TransferMessage.@Nullable Selector newBaseSnapshot) {
@@ -95,6 +97,7 @@ public record WorkerAssignment(
           newBaseSnapshot,
           failures,
           restartGeneration,
+          selectedTick,
           halt);
     }
 

@@ -111,7 +111,7 @@ class ConcurrentPreparationTest {
         Stream.concat(Stream.of(createRevision(streamId, 1, "none", inputIds)), edits.stream())
             .toList();
     return new ComponentPlan(
-        streamId, HOSTS, List.of(), null, true, revisions, 0, null, List.of(), 0, null);
+        streamId, HOSTS, List.of(), null, true, revisions, 0, null, List.of(), 0, 0, null);
   }
 
   private static Revision createRevision(

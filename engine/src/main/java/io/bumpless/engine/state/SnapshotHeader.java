@@ -17,15 +17,16 @@ import java.util.zip.Checksum;
 /**
  * The start of a snapshot. The records of each table follow it, in order and without padding. It
  * holds a magic number, a version, its own size, the fields below and a CRC-32, big-endian. Version
- * 1 has a CRC-32C, and lacks {@code historyHash}, which is then 0. The {@code heldValues} fill the
- * space between the tables and the checksum.
+ * 1 has a CRC-32C, and lacks {@code historyHash}, which is then 0. If there are {@code heldValues} or
+ * {@code pendingOutputs}, the count of the former and then both follow the tables.
  */
 public record SnapshotHeader(
     StateLayout layout,
     long[] recordCounts,
     Backoff backoff,
     long historyHash,
-    SortedMap<String, HeldValue> heldValues) {
+    SortedMap<String, HeldValue> heldValues,
+    List<PendingOutput> pendingOutputs) {
   /** The bytes that {@link #decodeSize} needs. */
   public static final int PREFIX_BYTES = 3 * Integer.BYTES;
 
@@ -35,10 +36,10 @@ public record SnapshotHeader(
   private static final int MAX_FIXED_FIELD_BYTES = 56;
   private static final int MAX_BYTES_PER_CHARACTER = 3;
 
-  /** Creates the header of a state without held values. */
+  /** Creates the header of a state without held values and pending outputs. */
   public SnapshotHeader(
       StateLayout layout, long[] recordCounts, Backoff backoff, long historyHash) {
-    this(layout, recordCounts, backoff, historyHash, Collections.emptySortedMap());
+    this(layout, recordCounts, backoff, historyHash, Collections.emptySortedMap(), List.of());
   }
 
   public byte[] encode() {
@@ -46,7 +47,7 @@ public record SnapshotHeader(
         ByteBuffer.allocate(
             MAX_FIXED_FIELD_BYTES * (1 + recordCounts.length)
                 + MAX_BYTES_PER_CHARACTER * layout.toString().length()
-                + countMaxHeldBytes());
+                + countMaxValueBytes());
     buffer.putInt(MAGIC).putInt(VERSION).putInt(0);
     buffer.putLong(backoff.definitionHash()).putInt(backoff.exhaustionCount());
     buffer.putLong(backoff.resumeTick()).putLong(historyHash);
@@ -58,11 +59,9 @@ public record SnapshotHeader(
       buffer.putInt(table.recordBytes()).putLong(table.maxRecordCount());
       buffer.put((byte) (table.isGrowable() ? 1 : 0)).putLong(recordCounts[i]);
     }
-    heldValues.forEach(
-        (name, held) -> {
-          putString(buffer, name);
-          buffer.putLong(held.originTick()).putInt(held.payload().length).put(held.payload());
-        });
+    if (!heldValues.isEmpty() || !pendingOutputs.isEmpty()) {
+      putValues(buffer);
+    }
     buffer.putInt(PREFIX_BYTES - Integer.BYTES, buffer.position() + Integer.BYTES);
     byte[] bytes = new byte[buffer.position() + Integer.BYTES];
     buffer.get(0, bytes);
@@ -106,8 +105,16 @@ public record SnapshotHeader(
       Objects.checkFromToIndex(
           table.getInitialRecordCount(), recordCounts[i], table.maxRecordCount());
     }
-    return new SnapshotHeader(
-        new StateLayout(format, tables), recordCounts, backoff, historyHash, getHeldValues(buffer));
+    StateLayout layout = new StateLayout(format, tables);
+    return buffer.remaining() == Integer.BYTES
+        ? new SnapshotHeader(layout, recordCounts, backoff, historyHash)
+        : new SnapshotHeader(
+            layout,
+            recordCounts,
+            backoff,
+            historyHash,
+            getHeldValues(buffer),
+            getPendingOutputs(buffer));
   }
 
   /** Returns the size of the records that follow the header. */
@@ -130,8 +137,11 @@ public record SnapshotHeader(
     return (int) checksum.getValue();
   }
 
-  private int countMaxHeldBytes() {
+  private int countMaxValueBytes() {
     int sizeBytes = 0;
+    for (PendingOutput output : pendingOutputs) {
+      sizeBytes += MAX_FIXED_FIELD_BYTES + output.payload().length;
+    }
     for (Map.Entry<String, HeldValue> held : heldValues.entrySet()) {
       sizeBytes +=
           MAX_FIXED_FIELD_BYTES
@@ -141,16 +151,48 @@ public record SnapshotHeader(
     return sizeBytes;
   }
 
+  private void putValues(ByteBuffer buffer) {
+    buffer.putInt(heldValues.size());
+    heldValues.forEach(
+        (name, held) -> {
+          putString(buffer, name);
+          buffer.putLong(held.originTick()).putInt(held.payload().length).put(held.payload());
+        });
+    for (PendingOutput output : pendingOutputs) {
+      buffer.putLong(output.releaseTick()).putLong(output.dueTick()).putLong(output.epoch());
+      buffer.putInt(output.previousHash()).putLong(output.historyHash());
+      buffer.putLong(output.provenance()).putInt(output.payload().length).put(output.payload());
+    }
+  }
+
   private static SortedMap<String, HeldValue> getHeldValues(ByteBuffer buffer) {
     SortedMap<String, HeldValue> heldValues = new TreeMap<>();
-    while (buffer.remaining() > Integer.BYTES) {
-      String name = getString(buffer);
-      long originTick = buffer.getLong();
-      byte[] payload = new byte[Objects.checkIndex(buffer.getInt(), buffer.capacity())];
-      buffer.get(payload);
-      heldValues.put(name, new HeldValue(originTick, payload));
+    for (int count = buffer.getInt(); count > 0; count--) {
+      heldValues.put(getString(buffer), new HeldValue(buffer.getLong(), getPayload(buffer)));
     }
     return heldValues.isEmpty() ? Collections.emptySortedMap() : heldValues;
+  }
+
+  private static List<PendingOutput> getPendingOutputs(ByteBuffer buffer) {
+    List<PendingOutput> outputs = new ArrayList<>();
+    while (buffer.remaining() > Integer.BYTES) {
+      outputs.add(
+          new PendingOutput(
+              /* releaseTick= */ buffer.getLong(),
+              /* dueTick= */ buffer.getLong(),
+              /* epoch= */ buffer.getLong(),
+              /* previousHash= */ buffer.getInt(),
+              /* historyHash= */ buffer.getLong(),
+              /* provenance= */ buffer.getLong(),
+              getPayload(buffer)));
+    }
+    return List.copyOf(outputs);
+  }
+
+  private static byte[] getPayload(ByteBuffer buffer) {
+    byte[] payload = new byte[Objects.checkIndex(buffer.getInt(), buffer.capacity())];
+    buffer.get(payload);
+    return payload;
   }
 
   private static void putString(ByteBuffer buffer, String text) {

@@ -61,6 +61,7 @@ final class WorkerEntries {
             /* baseSnapshot= */ null,
             component.trust().failures(),
             component.trust().disputes().restartGeneration(),
+            component.trust().disputes().firstCutTick(),
             dispute == null ? null : dispute.createHalt(streamId));
     List<EntryKey> keys = new ArrayList<>();
     keys.add(Kind.REGION.createKey(regionId));

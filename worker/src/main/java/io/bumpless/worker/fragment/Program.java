@@ -1,5 +1,7 @@
 package io.bumpless.worker.fragment;
 
+import io.bumpless.worker.replica.PendingOutputs;
+import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.engine.HeldInputs;
@@ -59,6 +61,9 @@ final class Program implements Runnable {
   /** Null for a step that has no values to hold or to drop. */
   private final @Nullable HeldInputs[] heldInputs;
 
+  /** The steps whose states have pending outputs, or will. */
+  private final int[] pendingOutputSteps;
+
   /** Preemption is normal for a slow step, so only its CPU time says whether it has overrun. */
   private final boolean hasLongPeriod;
 
@@ -109,6 +114,10 @@ final class Program implements Runnable {
       replica.getHistory().continueIn(history, step);
       statistics.addReplica(step, replica.getStatistics(), instances[step], revision.getEpoch());
     }
+    pendingOutputSteps =
+        IntStream.range(0, stepCount)
+            .filter(step -> hasLongPeriod || !states[step].getPendingOutputs().isEmpty())
+            .toArray();
   }
 
   /**
@@ -200,9 +209,13 @@ final class Program implements Runnable {
     return hasCrashed;
   }
 
-  /** Adds the complete tick to the histories and statistics. It runs on the event loop. */
+  /** Adds the complete tick to the histories, states and statistics. It runs on the event loop. */
   void recordTick() {
     history.finishTick();
+    for (int step : pendingOutputSteps) {
+      PendingOutputs.recordFrame(
+          states[step], instances[step].getDefinition().rate(), outputs.getFrame(), step);
+    }
     statistics.recordTick(outputs.getFrame().getTick());
   }
 

@@ -34,6 +34,11 @@ public final class OutputLogs {
    * a consumer can replay, and those of a slow component until they are due.
    */
   public OutputLog openLog(List<Replica> replicas, long firstTick, boolean isExported) {
+    return openLog(replicas, firstTick, isExported, replicas.getFirst().countSlackTicks());
+  }
+
+  /** Like the other overload, for outputs that are due {@code slackTicks} after their ticks. */
+  OutputLog openLog(List<Replica> replicas, long firstTick, boolean isExported, int slackTicks) {
     long tickCount =
         epochs.getTiming().countTicks(isExported ? EXPORT_RETENTION_US : INTERNAL_RETENTION_US);
     logs.add(
@@ -42,8 +47,7 @@ public final class OutputLogs {
             hub,
             replicas,
             firstTick,
-            Math.max(tickCount, 2L * Rehearsal.MIN_STEP_COUNT)
-                + replicas.getFirst().countSlackTicks(),
+            Math.max(tickCount, 2L * Rehearsal.MIN_STEP_COUNT) + slackTicks,
             isExported));
     return logs.getLast();
   }

@@ -1,5 +1,6 @@
 package io.bumpless.worker.replica;
 
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.engine.State;
@@ -164,6 +165,11 @@ public final class Replica {
       history.startAfter(startTick - 1, newState.getHistoryHash());
       position.recordComputedTicks(startTick);
     }
+    if (startTick <= revisions.getFirstTick()) {
+      // Those of a saved state belong to the stream of another component.
+      newState.setPendingOutputs(List.of());
+    }
+    PendingOutputs.republishOutputs(this, newState, services.outputLogs());
     prepareRevisions();
   }
 

@@ -91,6 +91,7 @@ public final class StateHandoff {
     }
     State migrated = migration.finish();
     migrated.setHistoryHash(state.getHistoryHash());
+    migrated.setPendingOutputs(state.getPendingOutputs());
     migration = null;
     state.close();
     return migrated;

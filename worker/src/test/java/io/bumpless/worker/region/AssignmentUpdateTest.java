@@ -129,6 +129,6 @@ class AssignmentUpdateTest {
             .toList();
     var halt = haltedIds.contains(streamId) ? WorkerAssignment.Halt.stopAfter(7) : null;
     return new ComponentPlan(
-        streamId, HOSTS, List.of(), null, true, revisions, cutTick, null, List.of(), 0, halt);
+        streamId, HOSTS, List.of(), null, true, revisions, cutTick, null, List.of(), 0, 0, halt);
   }
 }

@@ -52,7 +52,7 @@ final class ChainFixture implements AutoCloseable {
           0,
           null,
           List.of(),
-          0,
+          0, 0,
           null);
 
   final Simulation simulation;
