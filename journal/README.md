@@ -479,3 +479,5 @@ rig scenarios that are not in this repository, and "the checker" is a verifier o
 - [Bug 554: a change of rate blocked reverts](slow-components.md)
 - [Bug 555: a new consumer did not get a signal's pending value](signals.md)
 - [Bug 556: slow outputs are late after the faults have ended](bug-556-late-slow-outputs.md)
+- [Bug 560: a change that added a component stayed `preparing`](bug-560-revision-prepared-before-its-plan.md)
+- [Bug 561: a gateway sealed a slow output under the old rate](bug-561-output-under-the-old-rate.md)

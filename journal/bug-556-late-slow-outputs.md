@@ -1,8 +1,12 @@
-# Bug 556: slow outputs are late after the faults have ended
+# Bug 556: slow outputs were late after the faults had ended
 
-**Found by** the simulator, in 2 of 1,800 seeds: 700881 and 701187. Both have stalls and packet loss, but the outputs were late over 10 s after the last fault. Earlier builds showed it in seeds 3384 and 30287.
+**Found by** the simulator, in 2 of 1,800 seeds: 700881 and 701187. The outputs were late over 10 s after the last fault, with a latency of two ticks at 50 Hz.
 
-**Cause.** Not isolated. In seed 700881, the late outputs have a latency of two ticks at 50 Hz, and fall between three activations within 15 ticks.
-Those changes had waited for a fourth, which was rolled back after 60 s because `stage-5` "has 0 of 1 required replicas up, caught up and prepared". A revert had been submitted just before it. That wait is probably a bug of its own.
+**Wrong guesses.** Both seeds have stalls and packet loss, and in one the late outputs fell between three activations. Neither mattered. That seed also had [bug 560](bug-560-revision-prepared-before-its-plan.md).
 
-**Test.** `SimulationRunTest.slowOutputsAreOnTimeAfterTheFaults` is expected to fail. It depends on seed 701187, so it must be replaced when the generators change.
+**Cause.** A silent substation makes the producer's group seal after the input wait, which is two ticks here, while the consumer's group goes on. The gateway then skips the producer's late frames, and it took every skip
+for an output that it had given up. So it did not wait for the next one, which arrived 3 to 5 ms into its due tick. The skipped frames were those between two releases, and had no output.
+
+**Fix.** A link counts as stalled only if a skipped tick was a release tick.
+
+**Test.** `SlowComponentTest.producerThatLagsWithinItsLatencyIsAwaitedAtEveryDueTick`.

@@ -12,7 +12,7 @@
 | **The gateways, in their subscription** | Chosen. The output is voted and on three machines as soon as the step ends, so a move or the loss of the workers afterwards costs nothing. A gateway that restarts subscribes from the release tick |
 
 An ordinary delayed link follows the newest frame, and keeps 64 unconfirmed ones per publisher. After a long step a replica publishes all its waiting ticks at once, which would push the one frame that
-matters out of those 64. So a slow link is ordered, and skips ahead only when an output is over two ticks late.
+matters out of those 64. So a slow link is ordered, and skips ahead only when a frame is over two ticks late.
 
 Gateways wait for a due output until the input wait ends, as for any link. Not waiting at all would isolate protection better, but the bound of a step with `latency_ticks: 1` would then have 5 ms
 of 50 left, so nearly none would be admitted. The consumers' bound includes the wait, and it happens once per outage.
@@ -54,7 +54,7 @@ A step of a fast component takes 576 to 686 ns without held inputs in the engine
 - **A rate that started "with the revision that contains it".** That spared the planner the epoch's number. Concurrent changes pass a group's revision on to later epochs, which moved the start, so a due output
   was dropped without a report. 7 of 150 seeds had wrong commands once the connected grid had slow components. Each rate now names its epoch.
 - **Two rates with an output for one tick.** The newer one counts. A gateway that had not learned the activation yet offered the older one, and its estimate was merged into the decision. This case had been seen
-  in the design, and judged too rare; seed 1527 had it. A gateway now offers an output only once it has the frames of all later ticks whose outputs could be due then too.
+  in the design, and judged too rare; seed 1527 had it. A gateway then offered an output only once it had the frames of all later ticks whose outputs could be due then too. That left [bug 561](bug-561-output-under-the-old-rate.md), whose fix replaced it.
 - **An output without a consumer was kept for half a second**, so a consumer that was added before it was due missed it. The simulator found that when it began to require every slow output in time under single faults.
 - **A switch from slow to fast waited for the last long step**, which cost 140 cycles with a step of 7 s. The managers now ask for an activation tick between two steps.
 - **A late slow replica counted as the progress of its region**, so `status` showed 482 components without a quorum while no cycle was missed.

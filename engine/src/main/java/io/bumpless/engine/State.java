@@ -1,9 +1,9 @@
 package io.bumpless.engine;
 
-import io.bumpless.engine.state.PendingOutput;
 import io.bumpless.engine.memory.Words;
 import io.bumpless.engine.state.Backoff;
 import io.bumpless.engine.state.FrozenTables;
+import io.bumpless.engine.state.PendingOutput;
 import io.bumpless.engine.state.SnapshotHeader;
 import io.bumpless.engine.state.SnapshotPolicy;
 import io.bumpless.engine.state.TableSet;
@@ -171,7 +171,12 @@ public final class State implements AutoCloseable {
 
   private byte[] encodeHeader() {
     return new SnapshotHeader(
-            tables.getLayout(), tables.getRecordCounts(), backoff, historyHash, heldValues, pendingOutputs)
+            tables.getLayout(),
+            tables.getRecordCounts(),
+            backoff,
+            historyHash,
+            heldValues,
+            pendingOutputs)
         .encode();
   }
 

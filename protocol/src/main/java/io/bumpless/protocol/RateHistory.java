@@ -2,7 +2,6 @@ package io.bumpless.protocol;
 
 import io.bumpless.model.StepRate;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
 import java.util.function.UnaryOperator;
@@ -23,8 +22,12 @@ public record RateHistory(List<Entry> entries) {
   /** A rate, until the start of the next entry. */
   public record Entry(Epoch start, StepRate rate) {}
 
+  public StepRate getNewestRate() {
+    return entries.isEmpty() ? StepRate.EVERY_TICK : entries.getLast().rate;
+  }
+
   public boolean hasLongPeriod() {
-    return !entries.isEmpty() && entries.getLast().rate.hasLongPeriod();
+    return getNewestRate().hasLongPeriod();
   }
 
   /** Returns this history with the activation ticks that it lacks, by the number of their epoch. */
@@ -46,7 +49,7 @@ public record RateHistory(List<Entry> entries) {
 
   /** Returns the history of a revision of {@code epoch} that has {@code rate}. */
   public RateHistory appendRate(long epoch, StepRate rate) {
-    if (rate.equals(entries.isEmpty() ? StepRate.EVERY_TICK : entries.getLast().rate)) {
+    if (rate.equals(getNewestRate())) {
       return this;
     }
     List<Entry> appended =
@@ -85,16 +88,6 @@ public record RateHistory(List<Entry> entries) {
     return NO_TICK;
   }
 
-  /** Like {@link #findReleaseTick}, but for every rate, whenever it starts, and newest first. */
-  public List<Long> listCandidateTicks(long dueTick) {
-    return entries.stream()
-        .map(Entry::rate)
-        .filter(rate -> rate.isReleaseTick(dueTick - rate.latencyTicks()))
-        .map(rate -> dueTick - rate.latencyTicks())
-        .sorted(Comparator.reverseOrder())
-        .toList();
-  }
-
   /** Returns true if a delayed consumer can expect an output at {@code tick}. */
   public boolean isDueAt(long tick) {
     return !hasLongPeriod() || findReleaseTick(tick) != NO_TICK;
@@ -105,15 +98,15 @@ public record RateHistory(List<Entry> entries) {
     return entries.getFirst().start.activationTick();
   }
 
-  /** Returns the first release tick whose output is due from {@code dueTick} on. */
-  public long findFirstPendingTick(long dueTick) {
+  /** Returns the first release tick from {@code minTick} on that is due from {@code dueTick} on. */
+  public long findFirstPendingTick(long minTick, long dueTick) {
     long firstTick = Long.MAX_VALUE;
     long endTick = Long.MAX_VALUE;
     for (Entry entry : entries.reversed()) {
       long startTick = entry.start.activationTick();
       if (startTick != Epoch.NOT_ACTIVATED) {
-        long tick =
-            entry.rate.findReleaseTick(Math.max(dueTick - entry.rate.latencyTicks(), startTick));
+        long fromTick = Math.max(Math.max(minTick, startTick), dueTick - entry.rate.latencyTicks());
+        long tick = entry.rate.findReleaseTick(fromTick);
         firstTick = tick < endTick ? tick : firstTick;
       }
       endTick = startTick;

@@ -6,7 +6,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SimulationRunTest {
 
@@ -38,14 +37,6 @@ class SimulationRunTest {
   @Test
   void newConsumerGetsAValueThatWasPendingAtItsActivation() {
     assertThat(SimulationRun.runSeed(701008).counters().get("change APPLIED")).isGreaterThan(1);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Bug 556: a slow output is late although all faults have ended",
-      withExceptions = AssertionError.class)
-  void slowOutputsAreOnTimeAfterTheFaults() {
-    assertThat(SimulationRun.runSeed(701187).counters().get("change APPLIED")).isGreaterThan(1);
   }
 
   /** In this run, a change puts a live replica in one fragment with one that repair is adding. */

@@ -8,6 +8,7 @@ import io.bumpless.model.Network;
 import io.bumpless.model.NodeRole;
 import io.bumpless.model.StepRate;
 import io.bumpless.model.SubstationSpec;
+import io.bumpless.model.Timing;
 import io.bumpless.model.Topology;
 import io.bumpless.protocol.GatewayCommand;
 import io.bumpless.protocol.api.ChangeRequest;
@@ -19,8 +20,10 @@ import io.bumpless.runtime.simulation.SimulatedNode;
 import io.bumpless.runtime.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -30,7 +33,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Slow components on workers with one core, where each step takes its declared time. */
 class SlowComponentTest {
@@ -58,9 +60,9 @@ class SlowComponentTest {
         createSlow("agc", 1, new StepRate(8, 3, 2), 2_000, 0, 1, 2));
     runUntilRelease(LONG_RATE);
     runForSeconds(1);
-    testbed.simulation.getNode("worker-0").stallProcess(Duration.ofSeconds(1).toNanos());
+    stallNode("worker-0", 1);
     runForSeconds(2);
-    testbed.simulation.getNode("worker-1").stallProcess(Duration.ofSeconds(1).toNanos());
+    stallNode("worker-1", 1);
     runForSeconds(10);
 
     checkNothingIsLate();
@@ -154,19 +156,49 @@ class SlowComponentTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 500: the output is in no snapshot")
   void outputThatIsNotDueYetSurvivesARestartOfAllNodes() {
     StepRate rate = new StepRate(1200, 100, 1200);
     applyNetwork(createSlow("scada", 1, rate, 1_000, 0, 1, 2));
     runUntilRelease(rate);
     runForSeconds(30);
-    for (Topology.Node node : testbed.cluster.getTopology().nodes()) {
-      testbed.simulation.getNode(node.name()).crash();
-      testbed.simulation.getNode(node.name()).start();
-    }
+    restartAllNodes();
     runForSeconds(35);
 
     assertThat(testbed.checkHistory()).isEmpty();
+    assertThat(testbed.log.getCounters().get("slow output due")).isPositive();
+  }
+
+  /** The new rate's outputs must not wait behind the ticks that the workers no longer have. */
+  @Test
+  void outputOfAnOldRateSurvivesAMigrationAMoveAndARestartOfAllNodes() {
+    StepRate oldRate = new StepRate(1200, 100, 1199);
+    applyNetwork(createSlow("scada", 1, oldRate, 1_000, 0, 1, 2));
+    runUntilRelease(oldRate);
+    StepRate newRate = new StepRate(1200, 1000, 20);
+    applyNetwork(createSlow("scada", 2, newRate, 1_000, 3, 4, 5));
+    runForSeconds(25);
+
+    restartAllNodes();
+    runForSeconds(40);
+
+    assertThat(testbed.checkHistory()).isEmpty();
+    assertThat(testbed.log.getCounters().get("slow output due")).isEqualTo(4);
+  }
+
+  /** A silent substation makes the producer's group seal two ticks after the consumer's. */
+  @Test
+  void producerThatLagsWithinItsLatencyIsAwaitedAtEveryDueTick() {
+    Timing timing = new Timing(50, 100_000, 40_000);
+    testbed = new Testbed(new Simulation(1), SimulatedCluster.createTopology(3, 3, 3, 0), timing);
+    testbed.feed.setDropProbability(0.3);
+    Network network = createNetwork(1, createSlow("agc", 1, new StepRate(3, 1, 2), 10, 0, 1, 2));
+    List<SubstationSpec> substations = new ArrayList<>(network.substations());
+    substations.add(new SubstationSpec("c", "a-relay", "a-group"));
+    testbed.operator.applyNetwork(new Network(timing, substations, network.components()));
+
+    runForSeconds(10);
+
+    checkNothingIsLate();
   }
 
   @Test
@@ -195,26 +227,35 @@ class SlowComponentTest {
     applyNetwork(createSlow("scada", 1, oldRate, 1_000, 0, 1, 2));
     runUntilRelease(oldRate);
     testbed.simulation.runFor(Duration.ofMillis(900));
-    List<SimulatedNode> paused =
-        Stream.of("gateway-1", "gateway-2").map(testbed.simulation::getNode).toList();
-    AtomicBoolean isRequested = new AtomicBoolean();
+    runAtFirstActivation(
+        pauseDelayMs,
+        () -> Stream.of("gateway-1", "gateway-2").forEach(name -> stallNode(name, 3)));
+
+    applyNetwork(createSlow("scada", 1, new StepRate(2, 0, 2), 1_000, 0, 1, 2));
+    runForSeconds(5);
+
+    testbed.checkHistory();
+  }
+
+  /** The gateway offers the output after the old latency, and its only running peer has none. */
+  @ParameterizedTest
+  @ValueSource(ints = {700, 750, 800, 850})
+  void gatewayThatKnowsNothingOfANewRateSealsNoOutputEarly(int pauseDelayMs) {
+    applyNetwork(createSlow("scada", 1, new StepRate(4, 0, 2), 1_000, 0, 1, 2));
+    runForSeconds(2);
+    Set<String> blockedSenders = new HashSet<>(testbed.getNames(NodeRole.MANAGER));
     var _ =
         testbed
             .simulation
             .getNetwork()
             .addFilter(
-                (_, _, message) -> {
-                  if (message instanceof GatewayCommand.Activate && !isRequested.getAndSet(true)) {
-                    long delayNs = Duration.ofMillis(pauseDelayMs).toNanos();
-                    testbed.simulation.schedule(
-                        delayNs,
-                        () ->
-                            paused.forEach(
-                                node -> node.stallProcess(Duration.ofSeconds(3).toNanos())));
-                  }
-                  return true;
-                });
-    applyNetwork(createSlow("scada", 1, new StepRate(2, 0, 2), 1_000, 0, 1, 2));
+                (sender, receiver, _) ->
+                    !receiver.equals("gateway-0") || !blockedSenders.contains(sender));
+    runAtFirstActivation(0, () -> blockedSenders.addAll(testbed.getNames(NodeRole.GATEWAY)));
+    runAtFirstActivation(pauseDelayMs, () -> stallNode("gateway-1", 3));
+    runAtFirstActivation(1500, blockedSenders::clear);
+
+    applyNetwork(createSlow("scada", 1, new StepRate(4, 0, 4), 1_000, 0, 1, 2));
     runForSeconds(5);
 
     testbed.checkHistory();
@@ -274,6 +315,30 @@ class SlowComponentTest {
                 assertThat(SCADA_RATE.isReleaseTick(link.tick() - SCADA_RATE.latencyTicks()))
                     .isTrue());
     testbed.checkDeadlines(_ -> true);
+  }
+
+  /** The selected state has an output that is due after the resolution, and had no quorum. */
+  @Test
+  void disputedOutputReachesNoConsumer() {
+    StepRate rate = new StepRate(1200, 100, 1200);
+    DefectiveArtifact.uploadJar(testbed);
+    ComponentSpec probe = createSlow("scada", 1, rate, 1_000, 0, 1, 2);
+    long releaseTick = rate.findReleaseTick(testbed.getCurrentTick() + 80);
+    ComponentDefinition diverging =
+        DefectiveArtifact.createDefinition(
+            probe.definition(), 1, DefectiveType.Defect.DIVERGE_IN_OUTPUT, releaseTick);
+    applyNetwork(new ComponentSpec(diverging, 3, probe.nodes()));
+    runUntilRelease(rate);
+    runForSeconds(30);
+    assertThat(testbed.selections.hasSelections()).isTrue();
+
+    restartAllNodes();
+    runForSeconds(35);
+
+    HistoryChecker checker = new HistoryChecker(testbed);
+    checker.allowDisputeDelay(Duration.ofSeconds(30));
+    checker.checkHistory(testbed.operator.getActivations());
+    assertThat(checker.getLateSlowLinks()).hasSize(2);
   }
 
   @ParameterizedTest
@@ -407,6 +472,33 @@ class SlowComponentTest {
   private void runUntilRelease(StepRate rate) {
     long releaseTick = rate.findReleaseTick(testbed.getCurrentTick() + 1);
     testbed.waitUntil(() -> testbed.getCurrentTick() >= releaseTick, () -> "no release");
+  }
+
+  private void restartAllNodes() {
+    for (Topology.Node node : testbed.cluster.getTopology().nodes()) {
+      testbed.simulation.getNode(node.name()).crash();
+      testbed.simulation.getNode(node.name()).start();
+    }
+  }
+
+  private void stallNode(String name, int seconds) {
+    testbed.simulation.getNode(name).stallProcess(Duration.ofSeconds(seconds).toNanos());
+  }
+
+  /** Runs {@code action} when {@code delayMs} have passed since the next request to activate. */
+  private void runAtFirstActivation(int delayMs, Runnable action) {
+    AtomicBoolean isRequested = new AtomicBoolean();
+    var _ =
+        testbed
+            .simulation
+            .getNetwork()
+            .addFilter(
+                (_, _, message) -> {
+                  if (message instanceof GatewayCommand.Activate && !isRequested.getAndSet(true)) {
+                    testbed.simulation.schedule(Duration.ofMillis(delayMs).toNanos(), action);
+                  }
+                  return true;
+                });
   }
 
   private void checkNothingIsLate() {

@@ -78,7 +78,18 @@ class LargeFragmentTest {
   private static ComponentPlan createPlan(int streamId) {
     var revisions = List.of(WorkerFixture.createRevision(streamId, 1, List.of(INPUT), Map.of()));
     return new ComponentPlan(
-        streamId, List.of(WORKER), List.of(), null, false, revisions, 0, null, List.of(), 0, 0, null);
+        streamId,
+        List.of(WORKER),
+        List.of(),
+        null,
+        false,
+        revisions,
+        0,
+        null,
+        List.of(),
+        0,
+        0,
+        null);
   }
 
   private static void runOnEdge(WorkerFixture fixture, Runnable action) {

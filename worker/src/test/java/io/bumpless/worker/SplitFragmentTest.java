@@ -78,7 +78,18 @@ class SplitFragmentTest {
             WorkerFixture.createRevision(streamId, 2, newInputIds, Map.of()));
     components.add(
         new ComponentPlan(
-            streamId, HOSTS, List.of(), null, isExported, revisions, 0, null, List.of(), 0, 0, null));
+            streamId,
+            HOSTS,
+            List.of(),
+            null,
+            isExported,
+            revisions,
+            0,
+            null,
+            List.of(),
+            0,
+            0,
+            null));
   }
 
   private void startRegion(FragmentPlan... fragments) {

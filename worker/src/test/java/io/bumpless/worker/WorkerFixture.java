@@ -210,7 +210,8 @@ final class WorkerFixture {
         cutTick,
         baseSnapshot,
         List.of(),
-        0, 0,
+        0,
+        0,
         null);
   }
 

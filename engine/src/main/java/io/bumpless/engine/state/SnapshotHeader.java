@@ -17,8 +17,8 @@ import java.util.zip.Checksum;
 /**
  * The start of a snapshot. The records of each table follow it, in order and without padding. It
  * holds a magic number, a version, its own size, the fields below and a CRC-32, big-endian. Version
- * 1 has a CRC-32C, and lacks {@code historyHash}, which is then 0. If there are {@code heldValues} or
- * {@code pendingOutputs}, the count of the former and then both follow the tables.
+ * 1 has a CRC-32C, and lacks {@code historyHash}, which is then 0. If there are {@code heldValues}
+ * or {@code pendingOutputs}, the count of the former and then both follow the tables.
  */
 public record SnapshotHeader(
     StateLayout layout,

@@ -83,9 +83,9 @@ final class DelayedInputs {
    * should wait for one, as a tick of {@code epoch}.
    */
   boolean awaitOutputs(List<DelayedLink> links, long tick, Epoch epoch) {
+    // An open attempt for `epoch` activates the undecided epochs before it too.
     LongUnaryOperator activationTicks =
-        number ->
-            number == epoch.number() ? epoch.activationTick() : decided.getFirstTickFrom(number);
+        number -> Math.min(decided.getFirstTickFrom(number), epoch.activationTick());
     boolean isWaiting = false;
     for (DelayedLink link : links) {
       isWaiting |=

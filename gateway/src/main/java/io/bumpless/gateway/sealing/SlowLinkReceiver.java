@@ -7,22 +7,29 @@ import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.GatewayAssignment.DelayedLink;
 import io.bumpless.protocol.RateHistory;
 import io.bumpless.stream.Subscription;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /**
- * Offers each output of a slow producer as an input of the tick at which it is due. Until then it
- * stays in the subscription, which starts early enough to get it again after a restart.
+ * Offers each output of a slow producer as an input of the tick at which it is due. It needs only
+ * the frames of release ticks, and after a restart subscribes from the oldest one that is pending.
  */
 final class SlowLinkReceiver extends LinkReceiver {
   /** An output that is later than this is given up, and no tick waits for the next one. */
   private static final int MAX_LAG_TICKS = 2;
 
+  /** {@code sealed} is the result of {@link HeldValue#encode}. */
+  @SuppressWarnings("ArrayRecordComponent") // It is neither compared nor modified.
+  private record Output(long epoch, byte[] sealed) {}
+
+  private final NavigableMap<Long, Output> outputsByReleaseTick = new TreeMap<>();
   private boolean isStalled;
 
   SlowLinkReceiver(Context context, DelayedLink link, long decidedEndTick) {
     super(
         context,
         link,
-        new Subscription.Start(findFirstNeededTick(link.rates(), decidedEndTick), 0, false));
+        new Subscription.Start(findFirstNeededTick(link.rates(), 0, decidedEndTick), 0, false));
   }
 
   @Override
@@ -32,39 +39,26 @@ final class SlowLinkReceiver extends LinkReceiver {
         || context.collector().getInputs(tick).isResolved(link.sealedStreamId())) {
       return false;
     }
-    // A member that lags may not know yet that the producer has switched to another rate. So it
-    // looks at each tick whose output could be due, from the newest on.
-    for (long candidate : link.rates().listCandidateTicks(tick)) {
-      if (candidate < releaseTick) {
-        break;
-      }
-      if (!subscription.readFrame(candidate, frame)) {
-        return !isStalled && candidate >= subscription.getEndTick();
-      }
-      if (offerOutput(candidate, tick)) {
-        break;
-      }
+    Output output = outputsByReleaseTick.get(releaseTick);
+    if (output == null) {
+      return !isStalled && releaseTick >= subscription.getEndTick();
+    }
+    // `rates` may assume the tick of an attempt that has failed, so the output's epoch decides.
+    StepRate rate = rates.findRate(output.epoch());
+    if (rate != null && releaseTick + rate.latencyTicks() == tick) {
+      value.wrap(ValueKind.PRESENT, output.sealed(), 0, output.sealed().length);
+      context.collector().storeInput(tick, link.sealedStreamId(), value);
     }
     return false;
   }
 
-  /** Returns false unless {@link #frame} has an output of {@code releaseTick} for {@code tick}. */
-  private boolean offerOutput(long releaseTick, long tick) {
-    StepRate rate = link.rates().findRate(frame.getEpoch());
-    frame.readValue(0, value);
-    if (value.kind() != ValueKind.PRESENT
-        || rate == null
-        || releaseTick + rate.latencyTicks() != tick) {
-      return false;
-    }
-    byte[] sealed = HeldValue.encode(releaseTick, value);
-    value.wrap(ValueKind.PRESENT, sealed, 0, sealed.length);
-    context.collector().storeInput(tick, link.sealedStreamId(), value);
-    return true;
-  }
-
   @Override
   void handleFrame() {
+    frame.readValue(0, value);
+    if (value.kind() == ValueKind.PRESENT) {
+      outputsByReleaseTick.put(
+          frame.getTick(), new Output(frame.getEpoch(), HeldValue.encode(frame.getTick(), value)));
+    }
     StepRate rate = link.rates().findRate(frame.getEpoch());
     if (rate != null && rate.findReleaseTick(frame.getTick()) < frame.getEndTick()) {
       isStalled = false;
@@ -73,23 +67,28 @@ final class SlowLinkReceiver extends LinkReceiver {
     }
   }
 
-  /** Skips the frames that are too late, and those that never existed. */
+  /** Drops the outputs that are no longer pending, and skips late frames that it does not need. */
   void advance(long decidedEndTick) {
-    long firstTick = link.rates().findFirstTick();
-    long neededTick = findFirstNeededTick(link.rates(), decidedEndTick);
+    RateHistory rates = link.rates();
+    long pendingTick = findFirstNeededTick(rates, 0, decidedEndTick);
+    outputsByReleaseTick.headMap(pendingTick).clear();
+    // The unreleased frames limit the subscription's window, and so the outputs that are kept.
+    subscription.release(pendingTick);
+    long firstTick = rates.findFirstTick();
     long endTick = subscription.getEndTick();
+    long neededTick = findFirstNeededTick(rates, endTick, decidedEndTick);
     if (firstTick != Epoch.NOT_ACTIVATED
         && endTick < Math.max(firstTick, Math.min(neededTick, decidedEndTick - MAX_LAG_TICKS))) {
-      isStalled = endTick >= firstTick;
+      isStalled |= rates.findFirstPendingTick(endTick, 0) < neededTick;
       subscription.restartAt(neededTick);
     }
-    subscription.release(neededTick);
   }
 
   /** A change can add a release at any undecided tick. */
-  private static long findFirstNeededTick(RateHistory rates, long decidedEndTick) {
+  private static long findFirstNeededTick(RateHistory rates, long minTick, long decidedEndTick) {
     long tick =
-        Math.min(rates.findFirstPendingTick(decidedEndTick - MAX_LAG_TICKS), decidedEndTick);
+        Math.min(
+            rates.findFirstPendingTick(minTick, decidedEndTick - MAX_LAG_TICKS), decidedEndTick);
     return rates.findFirstTick() == Epoch.NOT_ACTIVATED
         ? tick
         : Math.max(tick, rates.findFirstTick());

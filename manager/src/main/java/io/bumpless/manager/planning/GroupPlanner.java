@@ -190,14 +190,17 @@ final class GroupPlanner {
     return Math.min(timing.getTickAt(request.unixUs()), unsealedTick);
   }
 
-  /** A producer that switches between fast and slow gets a new sealed stream. */
+  /**
+   * Each new rate gets a new sealed stream. So what a gateway offers without knowing of that rate
+   * reaches no consumer.
+   */
   private DelayedLink createLink(String groupName, String producer, RateHistory rates) {
     int producerStreamId = streamIds.get(producer);
     int sealedStreamId =
         Stream.ofNullable(runningGroups.get(groupName))
             .flatMap(group -> group.revisions().getLast().delayedLinks().stream())
             .filter(link -> link.producerStreamId() == producerStreamId)
-            .filter(link -> link.rates().hasLongPeriod() == rates.hasLongPeriod())
+            .filter(link -> link.rates().getNewestRate().equals(rates.getNewestRate()))
             .mapToInt(DelayedLink::sealedStreamId)
             .findFirst()
             .orElseGet(streamIds::allocate);

@@ -1,7 +1,5 @@
 package io.bumpless.worker.fragment;
 
-import io.bumpless.worker.replica.PendingOutputs;
-import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.engine.HeldInputs;
@@ -17,6 +15,7 @@ import io.bumpless.stream.Frame;
 import io.bumpless.stream.FrameBufferPool;
 import io.bumpless.stream.FrameBuilder;
 import io.bumpless.worker.replica.HistoryLog;
+import io.bumpless.worker.replica.PendingOutputs;
 import io.bumpless.worker.replica.Replica;
 import io.bumpless.worker.replica.ReplicaRevision;
 import io.bumpless.worker.scheduling.JobScheduler;
@@ -25,6 +24,7 @@ import io.bumpless.worker.statistics.ReplicaStatistics;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

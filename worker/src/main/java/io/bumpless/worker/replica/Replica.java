@@ -1,6 +1,5 @@
 package io.bumpless.worker.replica;
 
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.engine.State;
@@ -11,6 +10,7 @@ import io.bumpless.protocol.WorkerAssignment;
 import io.bumpless.worker.snapshot.LiveSnapshot;
 import io.bumpless.worker.snapshot.ReadableSnapshot;
 import io.bumpless.worker.statistics.ReplicaStatistics;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -52,7 +52,8 @@ final class ChainFixture implements AutoCloseable {
           0,
           null,
           List.of(),
-          0, 0,
+          0,
+          0,
           null);
 
   final Simulation simulation;
