@@ -37,6 +37,7 @@ public final class BridgeCommand implements Callable<Integer> {
 
   @Option(
       names = "--name",
+      paramLabel = "NAME",
       defaultValue = "bridge",
       description = "How `status` names this bridge. Default: bridge.")
   private String name;

@@ -28,13 +28,13 @@ import picocli.CommandLine.Parameters;
 /** The commands of the certificate authority. Only {@code renew} needs a running cluster. */
 @Command(
     name = "credential",
-    description = "Issues, renews, rotates, revokes and lists certificates.",
+    description = "Issue, renew, rotate, revoke and list certificates.",
     subcommands = RenewCommand.class)
 public final class CredentialCommand {
   private static final int MAX_LIFETIME_DAYS = 3_650;
   private static final String DAYS_DESCRIPTION = "Lifetime of the certificate. Default: 365.";
 
-  @Command(name = "issue", description = "Issues the credential of a new identity.")
+  @Command(name = "issue", description = "Issue the credential of a new identity.")
   void issueCredential(
       @Mixin ClusterOptions cluster,
       @Mixin OutputOptions output,
@@ -59,7 +59,7 @@ public final class CredentialCommand {
   @Command(
       name = "rotate",
       description =
-          "Replaces a key and certificate. A running process adopts them, and the previous ones stay valid until they are revoked.")
+          "Replace a key and certificate. A running process adopts them, and the previous ones stay valid until they are revoked.")
   void rotateCredential(
       @Mixin ClusterOptions cluster,
       @Mixin OutputOptions output,
@@ -76,7 +76,7 @@ public final class CredentialCommand {
     writeCredential(directory, new Identity(kind, name), lifetimeDays, output);
   }
 
-  @Command(name = "revoke", description = "Revokes every certificate of a name, permanently.")
+  @Command(name = "revoke", description = "Revoke every certificate of a name, permanently.")
   void revokeCertificates(
       @Mixin ClusterOptions cluster,
       @Mixin OutputOptions output,
@@ -126,7 +126,7 @@ public final class CredentialCommand {
                     .formatted(serials.size(), name, publication.description()));
   }
 
-  @Command(name = "list", description = "Lists every issued certificate.")
+  @Command(name = "list", description = "List every issued certificate.")
   void listCertificates(@Mixin ClusterOptions cluster, @Mixin OutputOptions output)
       throws IOException {
     List<IssuedCertificate> certificates =

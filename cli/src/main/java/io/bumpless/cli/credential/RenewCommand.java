@@ -32,7 +32,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "renew",
     description =
-        "Signs the certificates that nodes have requested, and warns of others that expire soon. Run it from a timer.")
+        "Sign the certificates that nodes have requested, and warn of others that expire soon. Run it from a timer.")
 final class RenewCommand implements Callable<Integer> {
   private record Result(List<String> renewed, List<String> problems) {}
 

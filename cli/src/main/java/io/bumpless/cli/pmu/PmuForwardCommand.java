@@ -44,16 +44,25 @@ final class PmuForwardCommand implements Callable<Integer> {
   @Parameters(paramLabel = "SUBSTATION", description = "The substation's name in the network.")
   private String substation;
 
-  @Option(names = "--host", required = true, description = "The PMU's host name or address.")
+  @Option(
+      names = "--host",
+      paramLabel = "HOST",
+      required = true,
+      description = "The PMU's host name or address.")
   private String host;
 
   @Option(
       names = "--port",
+      paramLabel = "PORT",
       required = true,
       description = "The PMU's port, usually 4712 for TCP and 4713 for UDP.")
   private int port;
 
-  @Option(names = "--protocol", defaultValue = "tcp", description = "tcp (default) or udp.")
+  @Option(
+      names = "--protocol",
+      paramLabel = "PROTOCOL",
+      defaultValue = "tcp",
+      description = "tcp (default) or udp.")
   private PmuReceiver.Protocol protocol;
 
   @Option(
