@@ -6,7 +6,7 @@ import asyncio
 import json
 from pathlib import Path
 
-from bumpless import CycleResult, Listener, SubstationClient
+from bumpless import Cluster, CycleResult, Listener, SubstationClient
 
 
 class ResultPrinter(Listener):
@@ -28,11 +28,16 @@ def parse_gateway(text: str) -> tuple[str, tuple[str, int]]:
     return name, (host, int(port))
 
 
+def read_gateways(credential_directory: Path) -> dict[str, tuple[str, int]]:
+    """Return the gateways of the cluster directory that has `credential_directory` in `credentials/`."""
+    return Cluster(credential_directory.absolute().parent.parent, credential_directory.name).read_gateways()
+
+
 async def send_inputs(arguments: argparse.Namespace) -> None:
     printer = ResultPrinter(arguments.ticks)
     client = SubstationClient(
         arguments.substation,
-        dict(arguments.gateways),
+        dict(arguments.gateways) or read_gateways(arguments.credential),
         arguments.credential,
         printer,
         rate_hz=arguments.rate_hz,
@@ -53,7 +58,13 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("substation")
     parser.add_argument("credential", type=Path, help="directory with key.pem, certificate.pem and authority.pem")
-    parser.add_argument("gateways", nargs="+", type=parse_gateway, metavar="NAME=HOST:PORT")
+    parser.add_argument(
+        "gateways",
+        nargs="*",
+        type=parse_gateway,
+        metavar="NAME=HOST:PORT",
+        help="default: the gateways of the cluster directory that has the credential",
+    )
     parser.add_argument("--ticks", type=int, default=20)
     parser.add_argument("--rate-hz", type=int, default=20)
     parser.add_argument("--deadline-ms", type=float, default=100)
