@@ -21,4 +21,4 @@ a longer run, would let that run read a half-filled cache.
 An infinite loop now takes 8 budgets, during which its fragment waits. That is why the factor is not larger, and why the built-in types, which have no such caches, get no allowance.
 The limit that remains is a step that reads more than 7 budgets of work which earlier steps have cached.
 
-**Test.** `LibraryTest.coldCacheFailsNoStepThatPassesWithAWarmOne`. `chargesAFactoryCallThatComputesNoConstant` covers other callers.
+**Test.** `LibraryTest.coldCacheFailsNoStepThatPassesWithAWarmOne`. `chargesAFactoryCallThatComputesNoConstant` covers other callers. Two tests of `CacheAllowanceTest` are expected to fail: one for that limit, and one for semantics version 0.

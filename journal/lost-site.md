@@ -43,7 +43,7 @@ On such machines, declare the measured delays, or lower `input_wait_ms`.
 | [499 machines](full-size-with-spare-gateways.md), with 0.1% packet loss. The return was not measured | | 95 of about 91,000; 7 of them in the first three ticks |
 | Real processes without link delays: a gateway, a worker and one of two load generators paused for 6 s | 2 | 0 of 5,600 |
 
-The first ticks must wait, because nothing tells yet that the input will not come. On machines that exceed the allowances, up to three ticks can therefore still be late, instead of 66.
+The first ticks must wait, because nothing tells yet that the input will not come. On machines that exceed the allowances, up to three ticks can therefore still be late, instead of 66 (bug 640). `LostSiteTest.noTickWaitsForALostSite` is expected to fail.
 
 The run with one silent substation, in which every tick waits, missed 3 of 800 ticks: two when north returned, and one when east did. Fsyncs of 17 to 28 ms and late turns delayed them, while ten processes caught up on the same cores and disk
 and the rig's relay released four seconds of traffic. The run cannot tell that from a cost of the product.

@@ -19,6 +19,7 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One group has a substation in the site that is lost, and one elsewhere. */
 class LostSiteTest {
@@ -47,6 +48,17 @@ class LostSiteTest {
     run.scheduleZoneOutage(zone, Duration.ofSeconds(1), Duration.ofSeconds(5));
 
     assertThat(run.measureCycles(Disturbance.NONE, Duration.ofSeconds(15)).missedCount()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 640: nothing tells in the first ticks that a lost site's inputs will not come",
+      withExceptions = AssertionError.class)
+  void noTickWaitsForALostSite() {
+    run.scheduleZoneOutage("zone-0", Duration.ofSeconds(1), Duration.ofSeconds(5));
+
+    assertThat(countWaitingTicks(run.measureCycles(Disturbance.NONE, Duration.ofSeconds(5))))
+        .isZero();
   }
 
   @Test

@@ -14,6 +14,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** Whether a step exhausts its budget must not depend on the caches that its replica has filled. */
 class CacheAllowanceTest {
@@ -65,6 +67,29 @@ class CacheAllowanceTest {
   void earlierSemanticsHaveNoAllowance() {
     assertThat(runSteps(TestJars.loadInitialInstance(MemoType.class, "memo", "caching"), 2))
         .containsExactly("failed");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 260: filling the caches may take at most 8 budgets",
+      withExceptions = AssertionFailedError.class)
+  void restartedReplicaPassesAStepThatReadsNineBudgetsOfCachedWork() {
+    assertPassesAfterRestart(TestJars.loadInstance(MemoType.class, "memo", "caching"), 15);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 260: semantics version 0 charges a step for filling its caches",
+      withExceptions = AssertionFailedError.class)
+  void restartedReplicaWithEarlierSemanticsPassesTheStep() {
+    assertPassesAfterRestart(TestJars.loadInitialInstance(MemoType.class, "memo", "caching"), 2);
+  }
+
+  private static void assertPassesAfterRestart(Instance running, int tick) {
+    // This throws a plain AssertionError, which is not the expected exception.
+    assertThat(runSteps(running, IntStream.rangeClosed(1, tick).toArray()))
+        .doesNotContain("failed");
+    assertThat(runSteps(running.createSibling(), tick).getFirst()).isEqualTo("1");
   }
 
   private static List<String> runSteps(Instance instance, int... ticks) {
