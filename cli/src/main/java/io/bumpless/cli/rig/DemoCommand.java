@@ -38,6 +38,6 @@ public final class DemoCommand implements Callable<Integer> {
     Rig rig = console.createRig(GridDemo.writeFiles(directory.resolve("scenario")), directory);
     rig.runOnLocalCluster(RunOptions.DEFAULT);
     output.printProgress(GridDemo.describeTrip(new HistoryDirectory(directory)));
-    return !console.printVerdict(rig).isVerifiedSafe() ? ExitCode.FAILURE : ExitCode.SUCCESS;
+    return !console.printSummary(rig).isVerifiedSafe() ? ExitCode.FAILURE : ExitCode.SUCCESS;
   }
 }

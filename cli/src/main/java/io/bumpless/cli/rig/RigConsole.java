@@ -33,10 +33,26 @@ final class RigConsole {
         this::printProgress);
   }
 
+  /** Verifies the history, and prints where the time went and the summary. */
   Verdict.Outcome printVerdict(Rig rig) throws IOException {
+    Verdict verdict = verifyHistory(rig);
+    return printResult(verdict, rig.describeTiming());
+  }
+
+  /** Like {@link #printVerdict}, but writes the tables of the timing only to their file. */
+  Verdict.Outcome printSummary(Rig rig) throws IOException {
+    Verdict verdict = verifyHistory(rig);
+    rig.describeTiming();
+    return printResult(verdict, "");
+  }
+
+  private Verdict verifyHistory(Rig rig) throws IOException {
     Verdict verdict = rig.verifyHistory();
     printProgress("report: " + rig.output().getReportFile());
-    String timing = rig.describeTiming();
+    return verdict;
+  }
+
+  private Verdict.Outcome printResult(Verdict verdict, String timing) throws IOException {
     output.printResult(verdict, () -> "\n" + timing + Summary.fromVerdict(verdict).formatText());
     return verdict.outcome();
   }
