@@ -13,54 +13,26 @@ import java.nio.file.StandardOpenOption;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.PrivateKey;
-import java.security.PublicKey;
-import java.security.SecureRandom;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
-import java.util.Date;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import org.bouncycastle.asn1.ASN1ObjectIdentifier;
 import org.bouncycastle.asn1.DERUTF8String;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x500.X500NameBuilder;
 import org.bouncycastle.asn1.x500.style.BCStyle;
-import org.bouncycastle.asn1.x509.BasicConstraints;
-import org.bouncycastle.asn1.x509.CRLReason;
-import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
-import org.bouncycastle.asn1.x509.Extension;
-import org.bouncycastle.asn1.x509.GeneralName;
-import org.bouncycastle.asn1.x509.GeneralNames;
-import org.bouncycastle.asn1.x509.KeyPurposeId;
-import org.bouncycastle.asn1.x509.KeyUsage;
-import org.bouncycastle.asn1.x509.SubjectPublicKeyInfo;
-import org.bouncycastle.cert.X509v2CRLBuilder;
-import org.bouncycastle.cert.X509v3CertificateBuilder;
-import org.bouncycastle.cert.bc.BcX509ExtensionUtils;
-import org.bouncycastle.cert.jcajce.JcaX509CertificateHolder;
-import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.operator.OperatorCreationException;
-import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
-import org.bouncycastle.util.IPAddress;
 
 /** Issues the credentials of one cluster. Nodes never need its key. */
 public final class CertificateAuthority {
-  private static final X500Name SUBJECT = new X500Name("CN=bumpless cluster authority");
   private static final Duration AUTHORITY_LIFETIME = Duration.ofDays(3_650);
   public static final Duration CREDENTIAL_LIFETIME = Duration.ofDays(365);
-
-  /** With less, {@link #CLOCK_TOLERANCE} would make a renewed certificate due at once. */
-  private static final Duration MIN_RENEWED_LIFETIME = Duration.ofDays(1);
-
-  /** A new certificate is already valid on a machine whose clock is this far behind. */
-  private static final Duration CLOCK_TOLERANCE = Duration.ofDays(1);
 
   /** Holds a copy of each certificate, so that a lost one can be revoked by name. */
   private static final String ISSUED_DIRECTORY = "issued";
@@ -93,7 +65,13 @@ public final class CertificateAuthority {
       writeFiles(
           directory,
           keys,
-          signCertificate(SUBJECT, keys.getPublic(), keys, expiry, List.of(), false));
+          CertificateSigner.signCertificate(
+              CertificateSigner.AUTHORITY_SUBJECT,
+              keys.getPublic(),
+              keys,
+              expiry,
+              List.of(),
+              false));
     } catch (GeneralSecurityException | OperatorCreationException e) {
       throw new IOException("cannot create a certificate authority", e);
     }
@@ -131,7 +109,7 @@ public final class CertificateAuthority {
       writeFiles(
           directory,
           subjectKeys,
-          signCertificate(
+          CertificateSigner.signCertificate(
               subject, subjectKeys.getPublic(), keys, expiry, hosts, identity.kind().isNode()));
       PemFiles.writeFile(
           directory.resolve(PemFiles.AUTHORITY_FILE),
@@ -160,24 +138,10 @@ public final class CertificateAuthority {
         new BigInteger(Sha256.computeHex(requestText.getBytes(UTF_8)).substring(0, 31), 16);
     boolean isRepeated = Files.exists(getCopyFile(serial));
     if (!isRepeated) {
-      Duration lifetime =
-          Duration.between(
-                  predecessor.getNotBefore().toInstant(), predecessor.getNotAfter().toInstant())
-              .minus(CLOCK_TOLERANCE);
-      var holder = new JcaX509CertificateHolder(predecessor);
-      var builder =
-          createBuilder(
-              holder.getSubject(),
-              request.newKey(),
-              serial,
-              Instant.now().plus(Collections.max(List.of(lifetime, MIN_RENEWED_LIFETIME))));
-      for (Object type : holder.getExtensionOIDs()) {
-        if (!type.equals(Extension.subjectKeyIdentifier)) {
-          builder.addExtension(holder.getExtension((ASN1ObjectIdentifier) type));
-        }
-      }
       try {
-        storeCopy(PemFiles.parseCertificate(buildCertificate(builder, keys)));
+        storeCopy(
+            PemFiles.parseCertificate(
+                CertificateSigner.signSuccessor(predecessor, request.newKey(), serial, keys)));
       } catch (OperatorCreationException e) {
         throw new IOException("cannot renew the certificate of " + node, e);
       }
@@ -195,15 +159,7 @@ public final class CertificateAuthority {
       lock.lock();
       Map<BigInteger, Instant> revocations = RevocationList.readFile(ownFile, certificate);
       revocations.putIfAbsent(serial, Instant.now());
-      var builder = new X509v2CRLBuilder(SUBJECT, Date.from(Instant.now().minus(CLOCK_TOLERANCE)));
-      revocations.forEach(
-          (revoked, time) -> builder.addCRLEntry(revoked, Date.from(time), CRLReason.unspecified));
-      byte[] list =
-          builder
-              .build(
-                  new JcaContentSignerBuilder(PemFiles.SIGNATURE_ALGORITHM)
-                      .build(keys.getPrivate()))
-              .getEncoded();
+      byte[] list = CertificateSigner.signRevocations(revocations, keys);
       PemFiles.writeFile(ownFile, "X509 CRL", list);
       PemFiles.writeFile(listFile, "X509 CRL", list);
     } catch (OperatorCreationException e) {
@@ -316,67 +272,6 @@ public final class CertificateAuthority {
   private FileChannel openLockFile() throws IOException {
     return FileChannel.open(
         directory.resolve(".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-  }
-
-  private static byte[] signCertificate(
-      X500Name subject,
-      PublicKey key,
-      KeyPair issuerKeys,
-      Instant expiry,
-      List<String> hosts,
-      boolean isServer)
-      throws IOException, GeneralSecurityException, OperatorCreationException {
-    boolean isAuthority = subject.equals(SUBJECT);
-    JcaX509ExtensionUtils extensions = new JcaX509ExtensionUtils();
-    int usage = isAuthority ? KeyUsage.keyCertSign | KeyUsage.cRLSign : KeyUsage.digitalSignature;
-    var builder = createBuilder(subject, key, new BigInteger(127, new SecureRandom()), expiry);
-    if (!hosts.isEmpty()) {
-      GeneralName[] names =
-          hosts.stream()
-              .map(
-                  host ->
-                      new GeneralName(
-                          IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName,
-                          host))
-              .toArray(GeneralName[]::new);
-      builder.addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names));
-    }
-    if (!isAuthority) {
-      // macOS and iOS refuse a server's certificate without serverAuth.
-      KeyPurposeId[] purposes =
-          isServer
-              ? new KeyPurposeId[] {KeyPurposeId.id_kp_clientAuth, KeyPurposeId.id_kp_serverAuth}
-              : new KeyPurposeId[] {KeyPurposeId.id_kp_clientAuth};
-      builder.addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes));
-    }
-    builder
-        .addExtension(Extension.basicConstraints, true, new BasicConstraints(isAuthority))
-        .addExtension(Extension.keyUsage, true, new KeyUsage(usage))
-        .addExtension(
-            Extension.authorityKeyIdentifier,
-            false,
-            extensions.createAuthorityKeyIdentifier(issuerKeys.getPublic()));
-    return buildCertificate(builder, issuerKeys);
-  }
-
-  private static X509v3CertificateBuilder createBuilder(
-      X500Name subject, PublicKey key, BigInteger serial, Instant expiry) throws IOException {
-    Date start = Date.from(Instant.now().minus(CLOCK_TOLERANCE));
-    var keyInfo = SubjectPublicKeyInfo.getInstance(key.getEncoded());
-    return new X509v3CertificateBuilder(SUBJECT, serial, start, Date.from(expiry), subject, keyInfo)
-        .addExtension(
-            Extension.subjectKeyIdentifier,
-            false,
-            new BcX509ExtensionUtils().createSubjectKeyIdentifier(keyInfo));
-  }
-
-  private static byte[] buildCertificate(X509v3CertificateBuilder builder, KeyPair issuerKeys)
-      throws IOException, OperatorCreationException {
-    return builder
-        .build(
-            new JcaContentSignerBuilder(PemFiles.SIGNATURE_ALGORITHM)
-                .build(issuerKeys.getPrivate()))
-        .getEncoded();
   }
 
   private static void writeFiles(Path directory, KeyPair keys, byte[] certificate)
