@@ -1,6 +1,7 @@
 package io.bumpless.cli.deployment;
 
 import io.bumpless.cli.ClusterOptions;
+import io.bumpless.cli.CommandException;
 import io.bumpless.cli.ExitCode;
 import io.bumpless.cli.OutputOptions;
 import io.bumpless.runtime.cluster.Cluster;
@@ -59,6 +60,15 @@ abstract class MembershipCommand implements Callable<Integer> {
       output.printResult(result, () -> formatResult(result, publication.description()));
     }
     return ExitCode.SUCCESS;
+  }
+
+  static Member getMember(Cluster cluster, String nodeName) {
+    return cluster
+        .findMember(nodeName)
+        .orElseThrow(
+            () ->
+                new CommandException(
+                    ExitCode.INVALID_INPUT, "the cluster has no node " + nodeName));
   }
 
   /** Returns the bundle of the host of {@code member}, or null if the cluster has no bundles. */

@@ -66,13 +66,7 @@ public final class NodeRemoveCommand extends OperatorCommand {
   }
 
   private Member findRemovableMember(Cluster cluster) {
-    Member member =
-        cluster
-            .findMember(nodeName)
-            .orElseThrow(
-                () ->
-                    new CommandException(
-                        ExitCode.INVALID_INPUT, "the cluster has no node " + nodeName));
+    Member member = MembershipCommand.getMember(cluster, nodeName);
     if (member.role() == NodeRole.MANAGER) {
       throw new CommandException(ExitCode.INVALID_INPUT, NodeAddCommand.FIXED_MANAGER_COUNT_ERROR);
     }
@@ -103,20 +97,20 @@ public final class NodeRemoveCommand extends OperatorCommand {
 
   private void waitUntilUnused(OperatorClient client) throws IOException {
     long deadlineNs = System.nanoTime() + Duration.ofSeconds(drainTimeoutSeconds).toNanos();
-    for (List<String> obstacles = listObstacles(client);
-        !obstacles.isEmpty();
-        obstacles = listObstacles(client)) {
+    for (List<String> waitReasons = listWaitReasons(client);
+        !waitReasons.isEmpty();
+        waitReasons = listWaitReasons(client)) {
       if (System.nanoTime() - deadlineNs >= 0) {
         throw new CommandException(
             ExitCode.FAILURE,
             "%s is draining, but cannot be removed after --drain-timeout=%d:\n  %s"
-                .formatted(nodeName, drainTimeoutSeconds, String.join("\n  ", obstacles)));
+                .formatted(nodeName, drainTimeoutSeconds, String.join("\n  ", waitReasons)));
       }
       LockSupport.parkNanos(POLL_INTERVAL.toNanos());
     }
   }
 
-  private List<String> listObstacles(OperatorClient client) throws IOException {
+  private List<String> listWaitReasons(OperatorClient client) throws IOException {
     for (ClusterStatus.Node node : client.getStatus().nodes()) {
       if (node.name().equals(nodeName) && !node.isDrained()) {
         throw new CommandException(ExitCode.FAILURE, "the drain of " + nodeName + " was undone");

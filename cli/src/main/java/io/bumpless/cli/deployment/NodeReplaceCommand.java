@@ -28,13 +28,7 @@ public final class NodeReplaceCommand extends MembershipCommand {
 
   @Override
   Member createMember(Cluster cluster, List<IssuedCertificate> certificates) {
-    Member previous =
-        cluster
-            .findMember(nodeName)
-            .orElseThrow(
-                () ->
-                    new CommandException(
-                        ExitCode.INVALID_INPUT, "the cluster has no node " + nodeName));
+    Member previous = getMember(cluster, nodeName);
     if (!isForced && NodeChecks.isReachable(previous)) {
       throw new CommandException(
           ExitCode.FAILURE,

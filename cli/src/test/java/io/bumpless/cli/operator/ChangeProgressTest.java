@@ -53,7 +53,10 @@ class ChangeProgressTest {
             List.of(),
             "",
             "",
-            0);
+            0,
+            List.of(),
+            List.of(),
+            "");
     return progress.describeStatus(status, TimeUnit.SECONDS.toNanos(nowSeconds));
   }
 }

@@ -22,7 +22,10 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -98,44 +101,42 @@ public final class PlanningService {
                 : NetworkDiff.compute(change.base(), change.network()).collectConnectedNames(),
             change == null || change.allowsUnproven(),
             targetTasks);
-    context
-        .environment()
-        .scheduler()
-        .submit(
-            Scheduler.Executor.COMPUTE,
-            () -> {
-              long baseEpoch = request.desired().deployment().getEpoch().number();
-              try {
-                List<String> errors =
-                    inspection.errors().isEmpty() && network != inspection.network()
-                        ? NetworkValidator.validateEdited(network, inspection.diff())
-                        : inspection.errors();
-                return errors.isEmpty()
-                    ? new TransitionPlanner(request, cache).createPlan(changeId)
-                    : Plan.createRefusal(baseEpoch, errors);
-              } catch (RuntimeException e) {
-                return Plan.createRefusal(baseEpoch, List.of(Refusals.reportInternalError(e)));
-              }
-            },
-            onPlan);
+    long baseEpoch = request.desired().deployment().getEpoch().number();
+    computeOffLoop(
+        () -> {
+          List<String> errors =
+              inspection.errors().isEmpty() && network != inspection.network()
+                  ? NetworkValidator.validateEdited(network, inspection.diff())
+                  : inspection.errors();
+          return errors.isEmpty()
+              ? new TransitionPlanner(request, cache).createPlan(changeId)
+              : Plan.createRefusal(baseEpoch, errors);
+        },
+        error -> Plan.createRefusal(baseEpoch, List.of(error)),
+        onPlan);
   }
 
   /** Runs {@code check} off the event loop. */
   public void checkCommit(CommitCheck check, Consumer<Optional<CommitCheck.Refusal>> onResult) {
     Observation observation = context.monitor().observe();
-    context
-        .environment()
-        .scheduler()
-        .submit(
-            Scheduler.Executor.COMPUTE,
-            () -> {
-              try {
-                return check.findRefusal(context.topology(), observation, cache);
-              } catch (RuntimeException e) {
-                return Optional.of(new CommitCheck.Refusal(Refusals.reportInternalError(e), false));
-              }
-            },
-            onResult);
+    computeOffLoop(
+        () -> check.findRefusal(context.topology(), observation, cache),
+        error -> Optional.of(new CommitCheck.Refusal(error, false)),
+        onResult);
+  }
+
+  /** An exception in {@code task} refuses only its change, instead of stopping the manager. */
+  private <T> void computeOffLoop(
+      Supplier<T> task, Function<String, T> createRefusal, Consumer<T> onResult) {
+    Callable<T> guardedTask =
+        () -> {
+          try {
+            return task.get();
+          } catch (RuntimeException e) {
+            return createRefusal.apply(Refusals.reportInternalError(e));
+          }
+        };
+    context.environment().scheduler().submit(Scheduler.Executor.COMPUTE, guardedTask, onResult);
   }
 
   /** Passes what {@code request} of {@code user} would do now to {@code onPreview}. */
@@ -156,6 +157,7 @@ public final class PlanningService {
               List.of()));
       return;
     }
+    Runnable repeatAttempt = () -> attemptPreview(user, request, retry, onPreview);
     inspectNetwork(
         network,
         findImportedBytes(request, network),
@@ -166,7 +168,7 @@ public final class PlanningService {
               .deployment()
               .getEpoch()
               .equals(deployment.getEpoch())) {
-            attemptPreview(user, request, retry, onPreview);
+            repeatAttempt.run();
             return;
           }
           List<String> undoneEdits =
@@ -174,36 +176,30 @@ public final class PlanningService {
                   ? List.of()
                   : EditConflicts.findUndoneEdits(context.getState(), user, inspection.diff());
           retry.recordAttempt(inspection);
-          placeChange(
-              request.id(),
-              request,
-              inspection,
-              network,
-              Map.of(),
+          Consumer<Plan> onPlan =
               plan -> {
                 if (retry.isRetryRequired(plan)) {
                   context
                       .environment()
                       .scheduler()
-                      .schedule(
-                          PlacementRetry.INTERVAL_NS,
-                          () -> attemptPreview(user, request, retry, onPreview));
-                  return;
+                      .schedule(PlacementRetry.INTERVAL_NS, repeatAttempt);
+                } else {
+                  onPreview.accept(createPreview(plan, network, inspection, undoneEdits));
                 }
-                onPreview.accept(
-                    new ChangePreview(
-                        inspection.errors().isEmpty()
-                            ? PlanAdvice.addWarnings(
-                                plan.report(),
-                                context.topology(),
-                                network,
-                                inspection.diff(),
-                                listUnloadableNames())
-                            : plan.report(),
-                        inspection.diff(),
-                        undoneEdits));
-              });
+              };
+          placeChange(request.id(), request, inspection, network, Map.of(), onPlan);
         });
+  }
+
+  private ChangePreview createPreview(
+      Plan plan, Network network, Inspection inspection, List<String> undoneEdits) {
+    NetworkDiff diff = inspection.diff();
+    var report =
+        inspection.errors().isEmpty()
+            ? PlanAdvice.addWarnings(
+                plan.report(), context.topology(), network, diff, listUnloadableNames())
+            : plan.report();
+    return new ChangePreview(report, diff, undoneEdits);
   }
 
   /**

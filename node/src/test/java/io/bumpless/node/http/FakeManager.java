@@ -215,7 +215,10 @@ final class FakeManager {
         List.of("region-0"),
         "",
         "",
-        0);
+        0,
+        List.of(),
+        List.of(),
+        "");
   }
 
   private static List<ComponentStatus> createComponents() {

@@ -42,53 +42,6 @@ public record ChangeStatus(
     List<ShadowRun> shadowRuns,
     List<String> warnings,
     String revertedBy) {
-  /** Creates the status of a change without shadow runs, warnings or a revert. */
-  public ChangeStatus(
-      String id,
-      long sequence,
-      ChangeState state,
-      String submittedBy,
-      String decidedBy,
-      String comment,
-      String reason,
-      long submittedUs,
-      long committedUs,
-      long finishedUs,
-      long epoch,
-      long activationTick,
-      List<String> artifactSha256s,
-      List<String> substations,
-      List<Transfer> transfers,
-      List<Rehearsal> rehearsals,
-      List<String> regions,
-      String revertedId,
-      String rolloutId,
-      long autoRevertMs) {
-    this(
-        id,
-        sequence,
-        state,
-        submittedBy,
-        decidedBy,
-        comment,
-        reason,
-        submittedUs,
-        committedUs,
-        finishedUs,
-        epoch,
-        activationTick,
-        artifactSha256s,
-        substations,
-        transfers,
-        rehearsals,
-        regions,
-        revertedId,
-        rolloutId,
-        autoRevertMs,
-        List.of(),
-        List.of(),
-        "");
-  }
 
   public ChangeStatus withShadowRuns(List<ShadowRun> runs) {
     return new ChangeStatus(
