@@ -12,6 +12,7 @@ import io.bumpless.engine.loader.ComponentCode;
 import io.bumpless.model.Value;
 import io.bumpless.model.ValueKind;
 import io.bumpless.sdk.Table;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -169,6 +170,31 @@ class RehearsalTest {
 
     assertThat(result.failure()).isNull();
     assertThat(result.isInconclusive()).isEqualTo(expected);
+  }
+
+  /** The screening of a downstream consumer steps one tick, and must not alter the verdict. */
+  @Test
+  void screeningPassesNoConsumerThatTheFullCheckRejects() {
+    Instance divider = createDivider();
+    List<Rehearsal.TickInputs> accepted = createTicks(1, 1, 1, 1);
+    List<Integer> rejectedMasks = new ArrayList<>();
+
+    // Bit i of a mask is the input of tick i, and the divider rejects 0.
+    for (int mask = 0; mask < 16; mask++) {
+      List<Rehearsal.TickInputs> ticks =
+          createTicks(mask & 1, mask >> 1 & 1, mask >> 2 & 1, mask >> 3);
+      Rehearsal.Result checked =
+          new Rehearsal(() -> divider, null, null)
+              .runConsumer(ticks, accepted, accepted, true, () -> 0);
+      Rehearsal.Result screened =
+          new Rehearsal(() -> divider, null, null).screenConsumer(ticks, true, () -> 0);
+      if (checked.failure() != null) {
+        rejectedMasks.add(mask);
+        assertThat(screened.isInconclusive()).as("mask=%d", mask).isTrue();
+      }
+    }
+
+    assertThat(rejectedMasks).containsExactly(0);
   }
 
   private static Instance createDivider() {
