@@ -8,12 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bumpless.engine.loader.ComponentCode;
 import io.bumpless.model.ComponentDefinition;
-import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.HeldValue;
-import io.bumpless.model.Network;
 import io.bumpless.model.StepRate;
-import io.bumpless.model.SubstationSpec;
-import io.bumpless.model.Timing;
 import io.bumpless.model.Value;
 import io.bumpless.model.ValueKind;
 import io.bumpless.sdk.Component;
@@ -23,7 +19,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -161,13 +156,7 @@ class HeldValuesTest {
   }
 
   private void switchTo(ComponentDefinition... definitions) {
-    interpreter.switchNetwork(
-        new Network(
-            new Timing(20, 100_000, 40_000),
-            List.of(new SubstationSpec("sub", "sink", null)),
-            Stream.of(definitions)
-                .map(definition -> new ComponentSpec(definition, 1, List.of()))
-                .toList()));
+    interpreter.switchNetwork(TestComponents.createNetwork(definitions));
   }
 
   /** Returns the origin tick of the value that the sink holds in each tick. */

@@ -10,14 +10,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bumpless.engine.loader.ComponentCode;
 import io.bumpless.model.ComponentDefinition;
-import io.bumpless.model.ComponentSpec;
-import io.bumpless.model.Network;
-import io.bumpless.model.SubstationSpec;
-import io.bumpless.model.Timing;
 import io.bumpless.model.Value;
 import io.bumpless.model.ValueKind;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -89,13 +84,7 @@ class InterpreterTest {
   }
 
   private void switchTo(ComponentDefinition... definitions) {
-    interpreter.switchNetwork(
-        new Network(
-            new Timing(20, 100_000, 40_000),
-            List.of(new SubstationSpec("sub", "sink", null)),
-            Stream.of(definitions)
-                .map(definition -> new ComponentSpec(definition, 1, List.of()))
-                .toList()));
+    interpreter.switchNetwork(TestComponents.createNetwork(definitions));
   }
 
   private ValueKind runTick(long tick) {

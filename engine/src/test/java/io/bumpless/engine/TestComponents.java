@@ -3,6 +3,10 @@ package io.bumpless.engine;
 import io.bumpless.engine.loader.ComponentCode;
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.ComponentDefinition.FailedInputPolicy;
+import io.bumpless.model.ComponentSpec;
+import io.bumpless.model.Network;
+import io.bumpless.model.SubstationSpec;
+import io.bumpless.model.Timing;
 import io.bumpless.model.Value;
 import io.bumpless.model.ValueKind;
 import io.bumpless.sdk.Component;
@@ -18,6 +22,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Builds definitions, instances and values for the tests of this package. */
 final class TestComponents {
@@ -50,6 +55,16 @@ final class TestComponents {
 
   static ComponentDefinition defineProbe(String... params) {
     return define("probe-0", "1", List.of("input"), List.of(), params);
+  }
+
+  /** Returns a network whose substation "sub" takes its commands from the component "sink". */
+  static Network createNetwork(ComponentDefinition... definitions) {
+    return new Network(
+        new Timing(20, 100_000, 40_000),
+        List.of(new SubstationSpec("sub", "sink", null)),
+        Stream.of(definitions)
+            .map(definition -> new ComponentSpec(definition, 1, List.of()))
+            .toList());
   }
 
   static Instance load(ComponentDefinition definition) {

@@ -9,10 +9,7 @@ import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
 import io.bumpless.model.Sha256;
-import io.bumpless.protocol.AssignmentMessage;
-import io.bumpless.protocol.Codec;
 import io.bumpless.protocol.StreamMessage;
-import io.bumpless.protocol.WorkerReport;
 import io.bumpless.protocol.api.OperatorService;
 import io.bumpless.protocol.api.Problem;
 import io.bumpless.simulator.DefectiveType.Defect;
@@ -310,7 +307,7 @@ class DeliveredHistoryTest {
 
   @Test
   void manyCausesAreFailedByOneResolutionWithSmallMessages() {
-    IntSummaryStatistics messageSizes = measureControlMessages();
+    IntSummaryStatistics messageSizes = fixture.measureControlMessages();
     long defectTick = startNetwork(HOSTS, Long.BYTES) + 550;
     fixture.applyNetwork(createCauses(2, Defect.DIVERGE_IN_FIELD, defectTick));
     fixture.runUntilJustBefore(defectTick);
@@ -351,27 +348,9 @@ class DeliveredHistoryTest {
     return Probes.createNetwork(components.toArray(ComponentSpec[]::new));
   }
 
-  /** Returns the sizes of the workers' statuses and assignments. */
-  private IntSummaryStatistics measureControlMessages() {
-    IntSummaryStatistics sizes = new IntSummaryStatistics();
-    fixture
-        .simulation
-        .getNetwork()
-        .addFilter(
-            (_, _, message) -> {
-              if (message instanceof WorkerReport report) {
-                sizes.accept(Codec.of(WorkerReport.class).encode(report).length);
-              } else if (message instanceof AssignmentMessage.Update update) {
-                sizes.accept(update.edits().length);
-              }
-              return true;
-            });
-    return sizes;
-  }
-
   @Test
   void messagesDoNotGrowWithTheTicksSinceTheCut() {
-    IntSummaryStatistics messageSizes = measureControlMessages();
+    IntSummaryStatistics messageSizes = fixture.measureControlMessages();
     long defectTick = startNetwork(HOSTS, Long.BYTES) + 550;
     List<ComponentSpec> components =
         new ArrayList<>(

@@ -9,7 +9,10 @@ import io.bumpless.model.Network;
 import io.bumpless.model.NodeRole;
 import io.bumpless.model.SubstationSpec;
 import io.bumpless.model.Topology;
+import io.bumpless.protocol.AssignmentMessage;
+import io.bumpless.protocol.Codec;
 import io.bumpless.protocol.StreamMessage;
+import io.bumpless.protocol.WorkerReport;
 import io.bumpless.protocol.api.ChangeRequest;
 import io.bumpless.protocol.api.ChangeState;
 import io.bumpless.protocol.api.ChangeStatus;
@@ -24,6 +27,7 @@ import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -240,5 +244,22 @@ final class FaultFixture {
     assertThat(status.state()).as("%s", status).isEqualTo(ChangeState.APPLIED);
     activations.add(new Activation(network, status));
     testbed.feed.setSubstations(network.substations().stream().map(SubstationSpec::name).toList());
+  }
+
+  /** Returns the sizes of the workers' statuses and assignments. */
+  IntSummaryStatistics measureControlMessages() {
+    IntSummaryStatistics sizes = new IntSummaryStatistics();
+    simulation
+        .getNetwork()
+        .addFilter(
+            (_, _, message) -> {
+              if (message instanceof WorkerReport report) {
+                sizes.accept(Codec.of(WorkerReport.class).encode(report).length);
+              } else if (message instanceof AssignmentMessage.Update update) {
+                sizes.accept(update.edits().length);
+              }
+              return true;
+            });
+    return sizes;
   }
 }

@@ -6,15 +6,12 @@ import io.bumpless.manager.ManagerSettings;
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
-import io.bumpless.protocol.AssignmentMessage;
-import io.bumpless.protocol.Codec;
-import io.bumpless.protocol.WorkerReport;
 import io.bumpless.protocol.api.Problem;
 import io.bumpless.simulator.DefectiveType.Defect;
 import io.bumpless.simulator.SimulatedOperator.Activation;
 import java.util.ArrayList;
+import java.util.IntSummaryStatistics;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -38,19 +35,7 @@ class LargeOutputTest {
 
   @Test
   void statusesAndAssignmentsStaySmall() {
-    LongSummaryStatistics sizes = new LongSummaryStatistics();
-    fixture
-        .simulation
-        .getNetwork()
-        .addFilter(
-            (_, _, message) -> {
-              if (message instanceof WorkerReport report) {
-                sizes.accept(Codec.of(WorkerReport.class).encode(report).length);
-              } else if (message instanceof AssignmentMessage.Update update) {
-                sizes.accept(update.edits().length);
-              }
-              return true;
-            });
+    IntSummaryStatistics sizes = fixture.measureControlMessages();
 
     checkDivergence(1, List.of());
 

@@ -4,10 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bumpless.model.Value;
 import io.bumpless.model.ValueKind;
-import io.bumpless.protocol.Message;
-import io.bumpless.protocol.StreamMessage;
 import io.bumpless.protocol.StreamRoute;
-import io.bumpless.runtime.Role;
 import io.bumpless.runtime.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -34,7 +31,8 @@ class BufferLimitTest {
   }
 
   /** Subscribes to its own backlog, and consumes nothing. */
-  private record StalledConsumer(StreamHub hub, List<Subscription> subscriptions) implements Role {
+  private record StalledConsumer(StreamHub hub, List<Subscription> subscriptions)
+      implements HubRole {
     @Override
     public void start() {
       hub.start();
@@ -43,16 +41,6 @@ class BufferLimitTest {
               List.of(StreamRoute.createUnvoted(List.of("worker"), List.of(STREAM_ID)))));
       hub.publish(new int[] {STREAM_ID}, new Backlog());
       subscriptions.add(hub.subscribe(STREAM_ID, new Subscription.Start(1, 0, false), () -> {}));
-    }
-
-    @Override
-    public void handleMessage(String sender, Message message) {
-      hub.handleMessage(sender, (StreamMessage) message);
-    }
-
-    @Override
-    public boolean finishTurn() {
-      return hub.flush();
     }
   }
 

@@ -6,11 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.bumpless.model.Timing;
 import io.bumpless.model.Value;
 import io.bumpless.model.ValueKind;
-import io.bumpless.protocol.Message;
 import io.bumpless.protocol.StreamMessage;
 import io.bumpless.protocol.StreamRoute;
 import io.bumpless.runtime.Environment;
-import io.bumpless.runtime.Role;
 import io.bumpless.runtime.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -195,7 +193,7 @@ class HedgingTest {
     return requireNonNull(nodes.get(name));
   }
 
-  private final class Node implements Role, StreamListener {
+  private final class Node implements HubRole, StreamListener {
     final StreamHub hub;
     private final String name;
     private final FrameLog log = new FrameLog();
@@ -233,13 +231,8 @@ class HedgingTest {
     }
 
     @Override
-    public void handleMessage(String sender, Message message) {
-      hub.handleMessage(sender, (StreamMessage) message);
-    }
-
-    @Override
-    public boolean finishTurn() {
-      return hub.flush();
+    public StreamHub hub() {
+      return hub;
     }
 
     @Override

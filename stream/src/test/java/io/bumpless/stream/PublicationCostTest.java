@@ -3,10 +3,8 @@ package io.bumpless.stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bumpless.model.Value;
-import io.bumpless.protocol.Message;
 import io.bumpless.protocol.StreamMessage;
 import io.bumpless.protocol.StreamRoute;
-import io.bumpless.runtime.Role;
 import io.bumpless.runtime.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -50,7 +48,7 @@ class PublicationCostTest {
           }
         };
     simulation
-        .addNode("gateway", env -> new HubRole(new StreamHub(env, null), publishAndSubscribe))
+        .addNode("gateway", env -> new ScriptedHub(new StreamHub(env, null), publishAndSubscribe))
         .start();
     for (int index = 0; index < 3; index++) {
       simulation.runFor(Duration.ofMillis(1));
@@ -126,20 +124,10 @@ class PublicationCostTest {
     }
   }
 
-  private record HubRole(StreamHub hub, Consumer<StreamHub> onStart) implements Role {
+  private record ScriptedHub(StreamHub hub, Consumer<StreamHub> onStart) implements HubRole {
     @Override
     public void start() {
       onStart.accept(hub);
-    }
-
-    @Override
-    public void handleMessage(String sender, Message message) {
-      hub.handleMessage(sender, (StreamMessage) message);
-    }
-
-    @Override
-    public boolean finishTurn() {
-      return hub.flush();
     }
   }
 }

@@ -4,12 +4,10 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bumpless.model.Value;
-import io.bumpless.protocol.Message;
 import io.bumpless.protocol.StreamMessage;
 import io.bumpless.protocol.StreamReport;
 import io.bumpless.protocol.StreamRoute;
 import io.bumpless.runtime.Environment;
-import io.bumpless.runtime.Role;
 import io.bumpless.runtime.simulation.SimulatedNetwork;
 import io.bumpless.runtime.simulation.Simulation;
 import java.time.Duration;
@@ -32,7 +30,7 @@ class StreamHubTest {
 
   private final Simulation simulation = new Simulation(1);
   private final SimulatedNetwork network = simulation.getNetwork();
-  private final Map<String, HubRole> roles = new TreeMap<>();
+  private final Map<String, Node> roles = new TreeMap<>();
   private final List<Long> receivedProvenances = new ArrayList<>();
   private final List<String> events = new ArrayList<>();
   private long endTick = FIRST_TICK;
@@ -170,7 +168,7 @@ class StreamHubTest {
         .getNode(SUBSCRIBER)
         .execute(
             () -> {
-              HubRole role = getRole(SUBSCRIBER);
+              Node role = getRole(SUBSCRIBER);
               role.subscriptions.removeFirst().close();
               role.subscriptions.add(
                   role.hub.subscribe(STREAM_ID, Subscription.Start.NEWEST, () -> {}));
@@ -237,7 +235,7 @@ class StreamHubTest {
   private void startNodes(int quorum) {
     for (String name : Stream.concat(PUBLISHERS.stream(), Stream.of(SUBSCRIBER)).toList()) {
       simulation
-          .addNode(name, environment -> roles.compute(name, (_, _) -> new HubRole(environment)))
+          .addNode(name, environment -> roles.compute(name, (_, _) -> new Node(environment)))
           .start();
     }
     simulation.runFor(Duration.ofMillis(1));
@@ -246,7 +244,7 @@ class StreamHubTest {
   }
 
   private void setRoute(String name, StreamRoute route) {
-    HubRole role = getRole(name);
+    Node role = getRole(name);
     simulation
         .getNode(name)
         .execute(
@@ -283,7 +281,7 @@ class StreamHubTest {
     return getRole(SUBSCRIBER).hub.getReport();
   }
 
-  private HubRole getRole(String name) {
+  private Node getRole(String name) {
     return requireNonNull(roles.get(name));
   }
 
@@ -292,14 +290,14 @@ class StreamHubTest {
         PUBLISHERS, List.of(0, 1, 2), quorum, false, generation, List.of(STREAM_ID));
   }
 
-  private final class HubRole implements Role, StreamListener {
+  private final class Node implements HubRole, StreamListener {
     final StreamHub hub;
     final FrameLog log = new FrameLog();
     final List<Subscription> subscriptions = new ArrayList<>();
     private final String name;
     private final Publication publication;
 
-    HubRole(Environment environment) {
+    Node(Environment environment) {
       name = environment.nodeName();
       hub = new StreamHub(environment, this);
       log.restartAt(FIRST_TICK);
@@ -320,18 +318,8 @@ class StreamHubTest {
     }
 
     @Override
-    public void start() {
-      hub.start();
-    }
-
-    @Override
-    public void handleMessage(String sender, Message message) {
-      hub.handleMessage(sender, (StreamMessage) message);
-    }
-
-    @Override
-    public boolean finishTurn() {
-      return hub.flush();
+    public StreamHub hub() {
+      return hub;
     }
 
     @Override
