@@ -144,7 +144,9 @@ class MigrationTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 63: the switch waits for the large records that the last step has written")
+  @ExpectedToFail(
+      value = "Bug 63: the switch waits for the large records that the last step has written",
+      withExceptions = AssertionError.class)
   void switchConvertsNoneOfTheLargeRecordsThatEveryStepWrites() {
     AtomicInteger conversionCount = new AtomicInteger();
     Instance writer = createLargeWriter(LARGE_RECORD_COUNT);

@@ -12,6 +12,7 @@ import io.bumpless.protocol.FormatVersions;
 import io.bumpless.protocol.GatewayReport.RecentCycles;
 import io.bumpless.protocol.StepStatistics;
 import io.bumpless.protocol.WorkerAssignment;
+import io.bumpless.protocol.api.ApiException;
 import io.bumpless.protocol.api.ChangeRequest;
 import io.bumpless.protocol.api.ChangeState;
 import io.bumpless.protocol.api.RevertRequest;
@@ -97,7 +98,9 @@ class RolloutTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 22: an earlier release stored no source hash, and the edits have changed")
+  @ExpectedToFail(
+      value = "Bug 22: an earlier release stored no source hash, and the edits have changed",
+      withExceptions = ApiException.class)
   void acceptsTheRepetitionOfARolloutWithoutASourceHash() {
     ChangeRequest change = new ChangeRequest("upgrade", cluster.network.build(), null, false, "");
     startRollout(change.withNetworks(cluster.getDeployment().network(), change.network()));

@@ -198,7 +198,9 @@ class ConsumerRehearsalTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 146: the check ends at a second delayed input")
+  @ExpectedToFail(
+      value = "Bug 146: the check ends at a second delayed input",
+      withExceptions = AssertionError.class)
   void checksAComponentBehindTwoDelayedInputs() {
     SavedStateFixture fixture = new SavedStateFixture(1);
     fixture.callLeader(service -> service.storeArtifact(SHA256, JAR));

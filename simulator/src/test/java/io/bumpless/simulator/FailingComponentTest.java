@@ -50,7 +50,9 @@ class FailingComponentTest {
   private final SavedStateFixture fixture = createCluster();
 
   @Test
-  @ExpectedToFail("Bug 8: steps fail from a failed migration until its automatic revert")
+  @ExpectedToFail(
+      value = "Bug 8: steps fail from a failed migration until its automatic revert",
+      withExceptions = AssertionError.class)
   void failsNoCycleWhenAMigrationFailsAfterTheCommit() {
     failMigration(createNetwork(1, 0));
 

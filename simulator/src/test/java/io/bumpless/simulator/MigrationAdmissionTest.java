@@ -20,7 +20,9 @@ class MigrationAdmissionTest {
   private final FaultFixture fixture = createCluster();
 
   @Test
-  @ExpectedToFail("Bug 10: only the machine's free memory limits a table's growth after admission")
+  @ExpectedToFail(
+      value = "Bug 10: only the machine's free memory limits a table's growth after admission",
+      withExceptions = AssertionError.class)
   void stopsGrowthAtTheMemoryOfAWorker() {
     fixture.applyNetwork(createNetwork(512));
     fixture.runSeconds(3);

@@ -32,7 +32,9 @@ class RestoredFormatTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 258: the saved state of the migrated component rolls the revert back")
+  @ExpectedToFail(
+      value = "Bug 258: the saved state of the migrated component rolls the revert back",
+      withExceptions = AssertionError.class)
   void restoresAChangeOfWhichALaterOneHasMigratedAComponent() {
     fixture.applyNetwork(
         createNetwork(
@@ -47,7 +49,9 @@ class RestoredFormatTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 258: the restore point holds the state that was never migrated")
+  @ExpectedToFail(
+      value = "Bug 258: the restore point holds the state that was never migrated",
+      withExceptions = AssertionError.class)
   void restoresAComponentThatTheRevertOfAFailedMigrationRemoved() {
     fixture.applyNetwork(createNetwork(createComponent(METER, 1, 0)));
     long limitTick = getCurrentTick() + 100;

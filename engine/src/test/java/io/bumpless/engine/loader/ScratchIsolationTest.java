@@ -334,7 +334,9 @@ class ScratchIsolationTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 213: a component has objects in only two copies of its classes")
+  @ExpectedToFail(
+      value = "Bug 213: a component has objects in only two copies of its classes",
+      withExceptions = AssertionError.class)
   void twoOverrunningStepsRecreateNoOtherComponent() throws IOException {
     ComponentCode code = ComponentCode.loadJar(TestJars.createJar(StepCounter.class));
     Instance other = createLiveInstance(code, "1");

@@ -190,7 +190,9 @@ class DeliveryTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 241: no gateway confirms a late report, so a lost one is not repeated")
+  @ExpectedToFail(
+      value = "Bug 241: no gateway confirms a late report, so a lost one is not repeated",
+      withExceptions = AssertionError.class)
   void countsACycleWhoseReportWasInFlightWhenTheConnectionFailed() {
     fixture.runForSeconds(2);
     Runnable removeFilter =
@@ -380,7 +382,9 @@ class DeliveryTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 282: a subscription grows to 128 MiB in one array before ticks are evicted")
+  @ExpectedToFail(
+      value = "Bug 282: a subscription grows to 128 MiB in one array before ticks are evicted",
+      withExceptions = AssertionError.class)
   void evictsTicksBeforeOneSubscriptionHoldsManyCommands() {
     fixture.addRevision(TIMING, Map.of("a", 0, "b", ScriptedWorker.STALLED_STREAM_ID));
     fixture.runForSeconds(1);

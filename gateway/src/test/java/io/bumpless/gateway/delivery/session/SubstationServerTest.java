@@ -431,7 +431,9 @@ class SubstationServerTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 136: an answer without a hash cannot exclude an input that is sent later")
+  @ExpectedToFail(
+      value = "Bug 136: an answer without a hash cannot exclude an input that is sent later",
+      withExceptions = AssertionError.class)
   void sessionWithoutHashesLearnsOfACollisionAfterItsAnswer() {
     byte[] sealed = HexFormat.of().parseHex("011bdf05a5");
     byte[] late = HexFormat.of().parseHex("02a18e0c3c");
