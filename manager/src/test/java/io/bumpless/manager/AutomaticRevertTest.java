@@ -367,7 +367,7 @@ class AutomaticRevertTest {
   }
 
   @Test
-  void blamesNoProducerForAConsumerWhoseOwnChangeIsNoLongerKept() {
+  void revertsNoProducerForAConsumerWhoseOwnChangeIsNoLongerKept() {
     applyUpgrade(600_000);
     cluster.network.getComponent("control-0").version = "2";
     cluster.applyChange("consumer");
@@ -382,7 +382,7 @@ class AutomaticRevertTest {
   }
 
   @Test
-  void blamesNoProducerForAConsumerThatFailedBeforeItsChange() {
+  void revertsNoProducerForAConsumerThatFailedBeforeItsChange() {
     var earlier =
         new StepStatistics.Problem(
             cluster.getComponent("control-0").streamId(),
@@ -455,7 +455,7 @@ class AutomaticRevertTest {
   }
 
   @Test
-  void blamesNoProducerForAnOldFailureAfterItsWorkersRestart() {
+  void revertsNoProducerForAnOldFailureAfterItsWorkersRestart() {
     cluster.reportProblem("control-0", ProblemKind.FAILING, 2);
     cluster.runSeconds(2);
     applyUpgrade(600_000);
@@ -469,7 +469,7 @@ class AutomaticRevertTest {
   }
 
   @Test
-  void watchOfAnEarlierReleaseBlamesNoProducerForAnOldFailure() {
+  void watchOfAnEarlierReleaseRevertsNoProducerForAnOldFailure() {
     logAppliesInFormatTwo();
     cluster.reportProblem("control-0", ProblemKind.FAILING, 2);
     cluster.runSeconds(2);

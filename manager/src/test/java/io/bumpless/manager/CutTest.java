@@ -167,7 +167,7 @@ class CutTest {
     assertThat(cluster.getComponent("control-0").cutTick()).isEqualTo(tick);
   }
 
-  /** A wrong worker may have spoiled its former pipeline after the tick of such a cut. */
+  /** A wrong worker may have corrupted its former pipeline after the tick of such a cut. */
   @Test
   void cutBeforeTheEndOfThePipelinesDoesNotEndTheVoteOnLocalInputs() {
     for (String name : List.of("filter-0", "control-0")) {

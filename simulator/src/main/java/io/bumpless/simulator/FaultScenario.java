@@ -207,7 +207,7 @@ final class FaultScenario {
 
   /**
    * Cycles may be missed only until the end of the recovery time: any from {@code firstFaultyTick}
-   * on, and before that as many as the disturbance excuses.
+   * on, and before that as many as the disturbance permits.
    */
   private void checkRecovery(long firstFaultyTick) {
     testbed.waitUntil(() -> faults.isHealedFor(Duration.ZERO), () -> "a fault has not ended");
@@ -222,13 +222,13 @@ final class FaultScenario {
         () -> savedStates.listMissingCopies().toString());
     List<AbsentLink> lateLinks = testbed.checkHistory(subscriber.createCheck());
     testbed.checkDeadlines(result -> result.tick() >= recoveredTick);
-    long excusedTick = disturbance.mayCostCycles() ? 0 : firstFaultyTick;
-    List<AbsentLink> unexcused =
+    long firstExemptTick = disturbance.mayCostCycles() ? 0 : firstFaultyTick;
+    List<AbsentLink> violations =
         lateLinks.stream()
-            .filter(link -> link.tick() < excusedTick || link.tick() >= recoveredTick)
+            .filter(link -> link.tick() < firstExemptTick || link.tick() >= recoveredTick)
             .toList();
-    if (!unexcused.isEmpty()) {
-      throw new AssertionError("P2: slow outputs were late: " + unexcused);
+    if (!violations.isEmpty()) {
+      throw new AssertionError("P2: slow outputs were late: " + violations);
     }
     if (firstFaultyTick > 0) {
       testbed.checkMissedShare(

@@ -8,7 +8,7 @@ import java.util.random.RandomGenerator;
 
 /**
  * Stops a changing third of the workers for two thirds of the time. That makes the managers move
- * their replicas, but the stalls are too short to excuse a missed cycle.
+ * their replicas, but the stalls are too short to permit a missed cycle.
  */
 final class SlowWorkers {
   private static final long STALL_NS = 6_000_000;

@@ -114,11 +114,11 @@ final class Testbed {
   }
 
   /** Polls {@code condition}, which may itself advance the simulation. */
-  void waitUntil(BooleanSupplier condition, Supplier<String> obstacle) {
+  void waitUntil(BooleanSupplier condition, Supplier<String> waitReason) {
     long endNs = simulation.getNowNs() + SimulationRun.PROGRESS_TIMEOUT.toNanos();
     while (!condition.getAsBoolean()) {
       if (simulation.getNowNs() > endNs) {
-        throw new AssertionError("no progress: " + obstacle.get());
+        throw new AssertionError("no progress: " + waitReason.get());
       }
       simulation.runFor(POLL_INTERVAL);
     }

@@ -60,8 +60,11 @@ final class CopyComparator {
     return isEqual;
   }
 
-  /** Outvotes {@code dissenter}, or the senders of the accepted frame, if a quorum allows it. */
-  private void resolveDifference(Publisher dissenter) {
+  /**
+   * Outvotes {@code differingPublisher}, or the senders of the accepted frame, if a quorum allows
+   * it.
+   */
+  private void resolveDifference(Publisher differingPublisher) {
     long tick = differingView.tick;
     long acceptedVoteMask = 0;
     long differingVoteMask = 0;
@@ -75,8 +78,8 @@ final class CopyComparator {
       }
     }
     if (route.isQuorum(acceptedVoteMask)) {
-      listener.handleOutvoted(dissenter, differingView, acceptedView);
-      dissenter.forgetCopies();
+      listener.handleOutvoted(differingPublisher, differingView, acceptedView);
+      differingPublisher.forgetCopies();
     } else if (route.isQuorum(differingVoteMask)) {
       for (Publisher voter : publishers) {
         if (voter.hasEqualCopy(tick)) {

@@ -51,7 +51,7 @@ final class Operation {
   private boolean hasUnansweredWrite;
   private boolean hasSeenFeedback;
   private @Nullable String failure;
-  private String lastObstacle = "no bridge could write it in time";
+  private String lastWaitReason = "no bridge could write it in time";
 
   Operation(
       CommandSpec command,
@@ -205,7 +205,7 @@ final class Operation {
         endOperation(
             "it differs from its feedback after a start or an outage, and has no catch_up");
       } else if (ageUs > getHoldOffUs(seals) + RETRY_PERIOD_US) {
-        endOperation("it has expired: " + describeObstacle());
+        endOperation("it has expired: " + describeWaitReason());
       }
     }
   }
@@ -216,7 +216,7 @@ final class Operation {
       return Optional.ofNullable(failure);
     }
     return state != State.CONFIRMING && nowUs - createdUs > getHoldOffUs(seals) + responseTimeoutUs
-        ? Optional.of("it is overdue: " + describeObstacle())
+        ? Optional.of("it is overdue: " + describeWaitReason())
         : Optional.empty();
   }
 
@@ -224,10 +224,10 @@ final class Operation {
     return command.rule() instanceof CommandSpec.SetPoint;
   }
 
-  private String describeObstacle() {
+  private String describeWaitReason() {
     return isContested && retryUs == Long.MIN_VALUE
         ? "another bridge may have written it, but its feedback has not followed"
-        : lastObstacle;
+        : lastWaitReason;
   }
 
   /**
@@ -255,12 +255,12 @@ final class Operation {
     return Optional.of(new Request(command, phase, rawValue));
   }
 
-  private void scheduleRetry(String obstacle, long earliestUs) {
-    lastObstacle = obstacle;
+  private void scheduleRetry(String waitReason, long earliestUs) {
+    lastWaitReason = waitReason;
     retryUs = earliestUs;
     state = State.PENDING;
     if (isWithdrawn) {
-      endOperation("the command changed again, and " + obstacle);
+      endOperation("the command changed again, and " + waitReason);
     }
   }
 

@@ -122,12 +122,12 @@ final class CutDownload {
     return true;
   }
 
-  private void checkTimeout(String obstacle) {
+  private void checkTimeout(String waitReason) {
     if (System.nanoTime() - lastProgressNs > timeout.toNanos()) {
       throw new CommandException(
           ExitCode.FAILURE,
           "%s within %d s; see `bumpless status`, or raise --wait"
-              .formatted(obstacle, timeout.toSeconds()));
+              .formatted(waitReason, timeout.toSeconds()));
     }
   }
 

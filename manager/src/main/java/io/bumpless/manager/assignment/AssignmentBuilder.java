@@ -257,7 +257,7 @@ public final class AssignmentBuilder {
   }
 
   private static StreamRoute createRoute(DeployedComponent component, boolean isPipelined) {
-    // Until a cut has compared the states, a faulty worker may have spoiled its former pipeline.
+    // Until a cut has compared the states, a faulty worker may have corrupted its former pipeline.
     StreamRoute route =
         component
             .hosting()

@@ -71,7 +71,7 @@ public sealed interface Dispute {
 
     /**
      * Returns the route between workers. Unless it is overridden, every copy needs a quorum, so a
-     * wrong one spoils no consumer.
+     * wrong one corrupts no consumer.
      */
     default StreamRoute adaptRoute(StreamRoute route) {
       return new StreamRoute(

@@ -248,7 +248,7 @@ public final class DisputeResolver {
     Set<String> writers =
         reports.snapshots.getDigests(component.streamId(), candidateTick).keySet();
     Map<String, ReplicaHistory> histories = reports.getHistories(component.streamId());
-    Predicate<String> isExcused =
+    Predicate<String> isExempt =
         host ->
             !observation.isUp(host)
                 || reports.isLost(host, component)
@@ -257,7 +257,7 @@ public final class DisputeResolver {
     boolean isOverdue = findSealedTick() - candidateTick > countTicks(CANDIDATE_TIMEOUT_US);
     return (isOverdue && hosting.hasQuorum(writers::contains))
         || (!Collections.disjoint(hosting.hosts(), writers)
-            && hosting.hosts().stream().allMatch(isExcused.or(writers::contains)));
+            && hosting.hosts().stream().allMatch(isExempt.or(writers::contains)));
   }
 
   /** A missing gateway may have delivered what a missing replica had in common with another. */
@@ -299,33 +299,45 @@ public final class DisputeResolver {
       recomputeScope(
           component -> copyRecomputing(component, dispute.attemptCount() + 1, List.of()));
     } else if (undecided.stream().allMatch(RecomputationVote::isAbandoned)) {
-      selectCandidates(
-          dispute,
-          component -> getRecomputing(component).candidates(),
-          causes.stream()
-              .collect(
-                  Collectors.toMap(
-                      cause -> cause.component.streamId(), RecomputationVote::findFailedEpoch)));
-      if (resolution.hasKind(Resolution.Kind.STATE_SELECTED)) {
-        undecided.forEach(
-            cause ->
-                resolution.describe(
-                    Resolution.Kind.VOTE_ABANDONED,
-                    "a change has ended the wait for a further vote on %s; the selected states may be those of a faulty worker",
-                    cause.component.spec().name()));
-      }
+      selectOriginalCandidates(dispute, causes, undecided);
     } else if (dispute.undecidedNames().isEmpty()) {
-      List<String> names = undecided.stream().map(cause -> cause.component.spec().name()).toList();
-      scope.forEach(
-          component ->
-              setState(component, copyRecomputing(component, dispute.attemptCount(), names)));
-      names.forEach(
-          name ->
-              resolution.describe(
-                  Resolution.Kind.VOTE_AWAITED,
-                  "the running replicas of %s keep differing; waiting for a further replica, or for a change of the component",
-                  name));
+      awaitFurtherVotes(dispute, undecided);
     }
+  }
+
+  /** Abandons the recomputation, and fails the components of {@code causes}. */
+  private void selectOriginalCandidates(
+      Dispute.Recomputing dispute,
+      List<RecomputationVote> causes,
+      List<RecomputationVote> undecided) {
+    selectCandidates(
+        dispute,
+        component -> getRecomputing(component).candidates(),
+        causes.stream()
+            .collect(
+                Collectors.toMap(
+                    cause -> cause.component.streamId(), RecomputationVote::findFailedEpoch)));
+    if (resolution.hasKind(Resolution.Kind.STATE_SELECTED)) {
+      undecided.forEach(
+          cause ->
+              resolution.describe(
+                  Resolution.Kind.VOTE_ABANDONED,
+                  "a change has ended the wait for a further vote on %s; the selected states may be those of a faulty worker",
+                  cause.component.spec().name()));
+    }
+  }
+
+  private void awaitFurtherVotes(Dispute.Recomputing dispute, List<RecomputationVote> undecided) {
+    List<String> names = undecided.stream().map(cause -> cause.component.spec().name()).toList();
+    scope.forEach(
+        component ->
+            setState(component, copyRecomputing(component, dispute.attemptCount(), names)));
+    names.forEach(
+        name ->
+            resolution.describe(
+                Resolution.Kind.VOTE_AWAITED,
+                "the running replicas of %s keep differing; waiting for a further replica, or for a change of the component",
+                name));
   }
 
   /** The candidates before the halt tick may follow from the fault, so no cut may name them. */

@@ -83,7 +83,7 @@ public record ComponentHealth(DeployedComponent component, Observation observati
   }
 
   /** Decides quickly for the usual component that it has no problem of any kind. */
-  boolean isUnremarkable() {
+  boolean hasNothingToReport() {
     Hosting hosting = component.hosting();
     if (component.trust().dispute() != null
         || !component.trust().failures().isEmpty()

@@ -37,16 +37,16 @@ public record RegionHealth(
 
   /** Evaluates each group and component once. */
   public Assessment assessProblems() {
-    List<ComponentHealth> remarkable =
-        components.stream().filter(component -> !component.isUnremarkable()).toList();
+    List<ComponentHealth> reported =
+        components.stream().filter(component -> !component.hasNothingToReport()).toList();
     boolean hasAreas = !listAreas().isEmpty();
-    AreaMap<Integer> areas = hasAreas && !remarkable.isEmpty() ? mapAreas() : null;
+    AreaMap<Integer> areas = hasAreas && !reported.isEmpty() ? mapAreas() : null;
     ProblemList problems = new ProblemList(name);
     for (GroupHealth group : groups) {
       problems.setArea(hasAreas ? group.getName() : AreaMap.SHARED);
       group.collectProblems(problems);
     }
-    for (ComponentHealth component : remarkable) {
+    for (ComponentHealth component : reported) {
       problems.setArea(
           areas == null ? AreaMap.SHARED : areas.findArea(component.component().streamId()));
       component.collectProblems(problems);
@@ -63,10 +63,10 @@ public record RegionHealth(
         problems.getSeveritiesByArea(),
         (int)
             (groups.stream().filter(GroupHealth::isDegraded).count()
-                + remarkable.stream().filter(ComponentHealth::isDegraded).count()),
+                + reported.stream().filter(ComponentHealth::isDegraded).count()),
         (int)
             (groups.stream().filter(GroupHealth::isUnavailable).count()
-                + remarkable.stream().filter(ComponentHealth::isUnavailable).count()));
+                + reported.stream().filter(ComponentHealth::isUnavailable).count()));
   }
 
   private AreaMap<Integer> mapAreas() {

@@ -189,7 +189,7 @@ final class RepairPlanner {
   }
 
   /**
-   * A worker that joins a second pipeline may have spoiled its first one. The former hosts then
+   * A worker that joins a second pipeline may have corrupted its first one. The former hosts then
    * outvote both, until a cut has compared the states.
    */
   private boolean needsFormerVotes(Region region, DeployedComponent component) {

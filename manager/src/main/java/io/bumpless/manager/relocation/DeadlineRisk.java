@@ -21,7 +21,7 @@ record DeadlineRisk(Map<String, NodeDelay> delays, long deadlineUs) {
   private static final int SEVERE_DEADLINE_DIVISOR = 64;
 
   /** {@code hostLists} are the distinct hosts of all components. */
-  boolean isEndangeredBy(SlowNode worker, Collection<List<String>> hostLists) {
+  boolean isAtRiskFrom(SlowNode worker, Collection<List<String>> hostLists) {
     return worker.cause() == Relocation.Cause.SLOW_STEPS
         || isSevere(worker)
         || hostLists.stream()

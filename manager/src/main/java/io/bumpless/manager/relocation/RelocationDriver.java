@@ -105,7 +105,7 @@ public final class RelocationDriver {
         .flatMap(List::stream)
         .forEach(worker -> busyDelays.computeIfAbsent(worker, risk.delays()::get));
     return detector.findSlowNodes(busyDelays, risk.deadlineUs()).stream()
-        .filter(worker -> risk.isEndangeredBy(worker, hostLists))
+        .filter(worker -> risk.isAtRiskFrom(worker, hostLists))
         .toList();
   }
 

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param cutDigest the digest of its snapshot at the cut, or null without one
  * @param cutStateBytes the size of the largest state of its region at the cut
  * @param wasPipelined true unless its region was not pipelined at the cut. A faulty worker may then
- *     have spoiled other workers' states since
+ *     have corrupted other workers' states since
  * @param isStateLost true if it restarts from its initial state, because no copy of its state was
  *     left
  */

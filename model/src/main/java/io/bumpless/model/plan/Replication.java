@@ -26,7 +26,7 @@ public final class Replication {
   }
 
   /**
-   * Returns true if a faulty worker can spoil only one replica index of {@code region}, which a
+   * Returns true if a faulty worker can corrupt only one replica index of {@code region}, which a
    * quorum then outvotes.
    */
   public static boolean isPipelined(List<Replicas> region) {

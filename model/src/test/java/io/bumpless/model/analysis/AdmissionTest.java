@@ -62,7 +62,7 @@ class AdmissionTest {
   }
 
   @Test
-  void overloadOfOneWorkerDoesNotExcuseOverloadingAnother() {
+  void overloadOfOneWorkerDoesNotPermitOverloadingAnother() {
     List<SubstationSpec> substations =
         List.of(
             new SubstationSpec("sub", "slow", null), new SubstationSpec("other", "edited", null));

@@ -117,7 +117,7 @@ final class CriticalPaths {
         Stream.of(Part.values()).filter(part -> part.isInLimit).toArray(Part[]::new);
     parts.addRow(
         "The first four, which remain if nothing waits", formatMean(typical, limitParts), "");
-    return parts.formatText() + formatCulprits(slow, usage);
+    return parts.formatText() + formatSlowestNodes(slow, usage);
   }
 
   private List<Sample> selectSamples(List<Cycle> cycles, int maxCount) {
@@ -182,7 +182,7 @@ final class CriticalPaths {
     return part == Part.UNKNOWN ? path.commandUs() - knownUs : sumUs;
   }
 
-  private String formatCulprits(List<CyclePath> slow, NodeUsage usage) {
+  private String formatSlowestNodes(List<CyclePath> slow, NodeUsage usage) {
     MarkdownTable table =
         new MarkdownTable(
             "Why the last were last: whom those slow cycles waited for longest.",
@@ -197,22 +197,22 @@ final class CriticalPaths {
         .collect(Collectors.groupingBy(CyclePath::waitedFor, TreeMap::new, Collectors.toList()))
         .entrySet()
         .stream()
-        .sorted(Comparator.comparingInt(culprit -> -culprit.getValue().size()))
+        .sorted(Comparator.comparingInt(pathsOfNode -> -pathsOfNode.getValue().size()))
         .limit(MAX_LISTED_NODES)
         .forEach(
-            culprit ->
+            pathsOfNode ->
                 table.addRow(
-                    culprit.getKey().isEmpty() ? "unknown" : culprit.getKey(),
-                    100 * culprit.getValue().size() / slow.size() + "%",
+                    pathsOfNode.getKey().isEmpty() ? "unknown" : pathsOfNode.getKey(),
+                    100 * pathsOfNode.getValue().size() / slow.size() + "%",
                     MarkdownTable.formatMs(
-                        culprit.getValue().stream()
+                        pathsOfNode.getValue().stream()
                             .mapToLong(CyclePath::waitedUs)
                             .average()
                             .orElseThrow()),
-                    findLongestPart(culprit.getKey(), culprit.getValue()).description,
-                    usage.formatValue(culprit.getKey(), NodeUsage.Measure.STALLED),
-                    usage.formatValue(culprit.getKey(), NodeUsage.Measure.STOLEN),
-                    usage.formatValue(culprit.getKey(), NodeUsage.Measure.CPU)));
+                    findLongestPart(pathsOfNode.getKey(), pathsOfNode.getValue()).description,
+                    usage.formatValue(pathsOfNode.getKey(), NodeUsage.Measure.STALLED),
+                    usage.formatValue(pathsOfNode.getKey(), NodeUsage.Measure.STOLEN),
+                    usage.formatValue(pathsOfNode.getKey(), NodeUsage.Measure.CPU)));
     return table.formatText();
   }
 

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** Looks up the role and zone of a node, and the declared delays, for which no node is to blame. */
+/** Looks up the role and zone of a node, and the declared delays, which count against no node. */
 public final class TopologyIndex {
   private final Set<String> gateways;
   private final Map<String, String> zonesByNode = new HashMap<>();

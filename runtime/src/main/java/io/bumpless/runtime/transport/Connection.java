@@ -158,10 +158,10 @@ final class Connection implements TlsSocket.Owner {
 
   /** Sends an empty frame, which the peer must answer. Returns false before the peer's hello. */
   boolean requestReceipt() {
-    if (isGreeted()) {
+    if (hasReceivedHello()) {
       addFrame();
     }
-    return isGreeted();
+    return hasReceivedHello();
   }
 
   void sendEntries(byte[] batch, int sizeBytes) {
@@ -191,7 +191,7 @@ final class Connection implements TlsSocket.Owner {
     }
 
     boolean isOverdue =
-        isGreeted()
+        hasReceivedHello()
             ? silence.countCheck(maxSilentCheckCount)
             : silence.countHandshakeCheck(
                 maxSilentCheckCount, socket != null && socket.hasReceivedData());
@@ -204,7 +204,7 @@ final class Connection implements TlsSocket.Owner {
 
   void checkBacklog() {
     try {
-      if (isGreeted() && !isClosed) {
+      if (hasReceivedHello() && !isClosed) {
         progress.checkBacklog(requireNonNull(socket).socket, System.nanoTime());
       }
     } catch (IOException e) {
@@ -239,7 +239,7 @@ final class Connection implements TlsSocket.Owner {
     Object remote = dialedMember != null ? dialedMember.name() : remoteAddress;
     boolean isOrderly = cause instanceof EOFException && getPeer() != null;
     if (!isOrderly && silence.isFailureLogged()) {
-      pool.logFailure(isGreeted() ? getPeerName() : remote, cause);
+      pool.logFailure(hasReceivedHello() ? getPeerName() : remote, cause);
     }
     if (socket != null) {
       socket.close();
@@ -301,14 +301,16 @@ final class Connection implements TlsSocket.Owner {
   /** Parts of frames and records count too, because a large one takes long on a slow link. */
   @Override
   public void finishRead(boolean isRecordIncomplete) {
-    if (isGreeted() && reader != null && (isRecordIncomplete || reader.isFrameIncomplete())) {
+    if (hasReceivedHello()
+        && reader != null
+        && (isRecordIncomplete || reader.isFrameIncomplete())) {
       silence.recordReceivedData(handshake.isBetweenNodes(), isUnflushed);
       progress.recordIncompleteFrame(System.nanoTime());
     }
   }
 
   /** Returns true once the peer's hello has arrived. */
-  private boolean isGreeted() {
+  private boolean hasReceivedHello() {
     return getPeerName() != null;
   }
 
