@@ -38,6 +38,7 @@ In a connected grid, those steps were most of a worker's rehearsals: about 80 co
 - A consumer that rejects that tick leaves the next one without an input. That one asks for the second pass too. Without this rule, `checksAConsumerBehindOneThatRejectsSomeTicks` applies a bad change.
 - New code needs four inputs. The first attempt counted only the change's own edits, and rolled back a good change, because a predecessor's new version ran on samples behind it.
 - The verdict can differ in one case: a consumer rejects the running version's first output, accepts the new one's, and does the opposite on the other three. That change is now applied.
+  If the consumer accepts all of the running version's outputs, the verdict is the same, which `RehearsalTest` checks for all 16 combinations of rejected ticks.
 
 ## Batches
 

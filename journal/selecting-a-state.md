@@ -96,10 +96,35 @@ The first refusal was useless, which a run with the real release showed. While t
 Gateways and workers on earlier data now write nothing until a leader has sent them a command.
 
 Reverts of log format 2 keep their own rules, because a later format can finish one. `FormatTwoRevertRules` has them all. Converting such a revert at start-up was rejected: the entries that follow it in the log already depend on those rules.
-So `logVersion` stays in a revert, and with it `Requeue`, which repairs what such a revert can cause. `requeuedEpochs` stays because it is data that only the entry has.
+So `logVersion` stays in a revert. `Requeue` repairs what such a revert can cause, and concurrent changes have since come to need it too.
 
-The other flags left the live records. An entry's stored version tells `isFormatThree` and `waitsForChanges`, so `FormatTwoEntries` applies such an entry by today's rules, and then drops what its release dropped.
-A copy of all the old entries and their state machine in the migration package would remove the rest, but is over 2,000 lines.
+An entry's stored version tells the rest, so `FormatTwoEntries` and `FormatThreeEntries` check such an entry by its release's rules, apply it by today's, and then drop what its release dropped.
+That took the region locks, and two flags, out of the live state machine. These remain in live records, because the state that they describe can outlast an upgrade:
+
+| field | what it marks |
+| --- | --- |
+| `Submission.logVersion`, `Revert.logVersion` | The rules of a revert |
+| `Transition.scope`, if null | A change that was planned with its regions locked. Giving it a scope would make a format 2 revert wait for an epoch that it has overtaken in the log |
+| `Details.keepsLaterEdits`, `Result.outageEndTick`, if false or 0 | A change whose automatic revert period began in an earlier release |
+| `Resolve.requeuedEpochs`, `StoreArtifact` | Data that only old entries have |
+
+A copy of all the old entries and their state machine in the migration package would remove these, but is over 2,000 lines.
+
+## Lines of code
+
+The aim was 2,000 fewer lines of production code, and it is missed. These are the added minus the deleted lines of each commit in `src/main`, without the simulator, the rig and the benchmarks.
+
+| commits | lines |
+| --- | --- |
+| "Resolve a dispute by selecting a state" | -1,869 |
+| The history hash, and its check after a power loss (four commits) | +137 |
+| "Let the gateways take the agreed commands before a dispute's fence" | +170 |
+| Six smaller repairs and refactorings | +89 |
+| **The disputes** | **-1,473** |
+| The conversion and the refusal of earlier releases' data (six commits) | +600 |
+| **With that** | **-873** |
+
+A search of the class files for members that nothing references found none in the dispute code, so no remainder of the recording is left to delete.
 
 ## Mistakes that the simulator found
 
