@@ -8,7 +8,7 @@ lagging peer. An applied change was lost.
 **Fix.** It reads the files without opening Ratis's storage. Only a failed checksum or parse is corruption; any other error stops the
 node before it answers a peer.
 
-**Cost.** `SegmentFile` depends on Ratis's segment format. A manager with an unreadable file stays down until its directory is repaired
+**Cost.** `RaftSegmentFile` depends on Ratis's segment format. A manager with an unreadable file stays down until its directory is repaired
 or emptied.
 
 **Tests.** `RaftDirectoryTest.readsTheWholeLogIfNoFileCanBeWritten` and `throwsForAReadErrorInsteadOfReportingCorruption`.

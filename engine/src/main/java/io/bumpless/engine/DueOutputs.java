@@ -31,8 +31,8 @@ public final class DueOutputs {
   }
 
   /**
-   * Like {@link #findOutput}, in a run that has begun at {@code firstTick}. Of an earlier release,
-   * it takes what the gateways have {@code recorded}.
+   * Like {@link #findOutput}, in a run that has begun at {@code firstTick}. For a step before that
+   * tick, it takes what the gateways have {@code recorded}.
    */
   public byte @Nullable [] findOutput(long tick, long firstTick, Value recorded) {
     byte[] computed = findOutput(tick);

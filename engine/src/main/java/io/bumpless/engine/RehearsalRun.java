@@ -2,8 +2,8 @@ package io.bumpless.engine;
 
 import io.bumpless.engine.binding.BoundComponent;
 import io.bumpless.engine.binding.Failures;
+import io.bumpless.engine.rehearsal.DigestRun;
 import io.bumpless.engine.rehearsal.Fork;
-import io.bumpless.engine.rehearsal.ReferenceRun;
 import io.bumpless.engine.rehearsal.StepChecker;
 import io.bumpless.engine.state.FrozenTables;
 import io.bumpless.model.ComponentDefinition;
@@ -62,7 +62,7 @@ final class RehearsalRun {
           .runTicks(
               ticks,
               () ->
-                  ReferenceRun.computeDigest(
+                  DigestRun.computeDigest(
                       candidate::createComponent, Rehearsal.countSteps(candidate.getDefinition())));
     }
   }

@@ -1,7 +1,7 @@
 package io.bumpless.manager;
 
 import io.bumpless.manager.assignment.AssignmentBuilder;
-import io.bumpless.manager.assignment.Delta;
+import io.bumpless.manager.assignment.AssignmentDelta;
 import io.bumpless.manager.cluster.Layout;
 import io.bumpless.manager.migration.LogMigration;
 import io.bumpless.manager.state.ClusterState;
@@ -105,7 +105,7 @@ class LayoutBenchmark {
       long startUs = getCpuUs();
       String type = LogMigration.applyEntry(state, index + 1, entry).getClass().getSimpleName();
       long appliedUs = getCpuUs();
-      Collection<Delta> deltas = List.of();
+      Collection<AssignmentDelta> deltas = List.of();
       if (layout == null || layout.getDesired().version() != state.getDesired().version()) {
         layout =
             new Layout(

@@ -52,7 +52,7 @@ final class DefectScenario {
   private final Testbed testbed;
   private final Disturbance disturbance;
   private final RandomGenerator random;
-  private final FaultInjector faults;
+  private final RandomFaultInjector faults;
   private final HistoryChecker checker;
   private final Network probes;
   private final String component;
@@ -64,7 +64,7 @@ final class DefectScenario {
     this.testbed = testbed;
     this.disturbance = disturbance;
     random = testbed.simulation.splitRandom();
-    faults = new FaultInjector(testbed.simulation, testbed.cluster, testbed.log);
+    faults = new RandomFaultInjector(testbed.simulation, testbed.cluster, testbed.log);
     checker = new HistoryChecker(testbed);
     probes =
         new RegionalNetwork(2, 2, 0)
@@ -124,7 +124,7 @@ final class DefectScenario {
   }
 
   private void injectFault() {
-    checker.allowDisputeDelay(Duration.ofNanos(FaultInjector.MAX_LONG_DURATION_NS));
+    checker.allowDisputeDelay(Duration.ofNanos(RandomFaultInjector.MAX_LONG_DURATION_NS));
     faults.injectFault(faults.chooseNode().name(), faults.chooseFault(Fault.ALL));
   }
 

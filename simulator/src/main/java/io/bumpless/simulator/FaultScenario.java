@@ -41,7 +41,7 @@ final class FaultScenario {
   /** In every third seed, the network is one connected grid, and changes are streams of edits. */
   private final @Nullable GridEditor grid;
 
-  private final FaultInjector faults;
+  private final RandomFaultInjector faults;
   private final SavedStateMonitor savedStates = new SavedStateMonitor();
   private final SimulatedSubscriber subscriber;
   private Set<String> componentNames = Set.of();
@@ -59,7 +59,7 @@ final class FaultScenario {
             ? new GridEditor(
                 testbed.simulation.splitRandom(), testbed.getNames(NodeRole.WORKER), minReplicas)
             : null;
-    faults = new FaultInjector(testbed.simulation, testbed.cluster, testbed.log);
+    faults = new RandomFaultInjector(testbed.simulation, testbed.cluster, testbed.log);
     testbed.simulation.getNetwork().addFilter(savedStates);
     subscriber =
         new SimulatedSubscriber(testbed, "historian", SUBSCRIBED_COMPONENTS, Duration.ZERO);

@@ -36,7 +36,7 @@ import picocli.CommandLine.ScopeType;
       RegressionCommand.class,
       RooflineCommand.class,
       ShadowRunCommand.class,
-      StateCommand.class,
+      StateBenchmarkCommand.class,
       SweepCommand.class,
     })
 public final class BenchmarkMain {

@@ -3,7 +3,7 @@ package io.bumpless.bridge.connection;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import io.bumpless.bridge.control.Request;
+import io.bumpless.bridge.control.DeviceRequest;
 import io.bumpless.bridge.control.Station;
 import io.bumpless.bridge.points.CommandSpec;
 import io.bumpless.bridge.points.StationSpec;
@@ -45,7 +45,7 @@ public abstract class DeviceSession extends ChannelInboundHandlerAdapter {
   /** Sends the station's next request, if there is one and the device can take it now. */
   public final void sendDueRequest() {
     if (!isClosed && responseTimer == null && channel.isActive()) {
-      Optional<Request> request = station.takeRequest(clock.getUnixUs());
+      Optional<DeviceRequest> request = station.takeRequest(clock.getUnixUs());
       if (request.isPresent()) {
         sendRequest(request.get());
         awaitResponse();
@@ -76,7 +76,7 @@ public abstract class DeviceSession extends ChannelInboundHandlerAdapter {
     closeSession(describeFailure(cause));
   }
 
-  protected abstract void sendRequest(Request request);
+  protected abstract void sendRequest(DeviceRequest request);
 
   protected abstract void handleMessage(Object message);
 
@@ -129,7 +129,7 @@ public abstract class DeviceSession extends ChannelInboundHandlerAdapter {
   }
 
   /** It runs after the write, so that a blocked log cannot make that late. */
-  private void logRequest(Request request) {
+  private void logRequest(DeviceRequest request) {
     if (request.command().rule() instanceof CommandSpec.Trigger) {
       LOGGER.info("{}: {} of command {}", spec.name(), request.phase(), request.command().name());
     }

@@ -141,20 +141,20 @@ final class Operation {
   }
 
   /** Returns the request to send at once, if there is one. */
-  Optional<Request> takeRequest(long nowUs) {
+  Optional<DeviceRequest> takeRequest(long nowUs) {
     if (canStart(nowUs)) {
       return command.needsSelect()
-          ? startRequest(State.SELECTING, Request.Phase.SELECT, nowUs)
-          : startRequest(State.EXECUTING, Request.Phase.EXECUTE, nowUs);
+          ? startRequest(State.SELECTING, DeviceRequest.Phase.SELECT, nowUs)
+          : startRequest(State.EXECUTING, DeviceRequest.Phase.EXECUTE, nowUs);
     }
     if (state != State.SELECTED) {
       return Optional.empty();
     }
     if (nowUs <= authorizationEndUs) {
-      return startRequest(State.EXECUTING, Request.Phase.EXECUTE, nowUs);
+      return startRequest(State.EXECUTING, DeviceRequest.Phase.EXECUTE, nowUs);
     }
     return isWithdrawn || nowUs - stateStartUs > responseTimeoutUs
-        ? startRequest(State.DESELECTING, Request.Phase.DESELECT, nowUs)
+        ? startRequest(State.DESELECTING, DeviceRequest.Phase.DESELECT, nowUs)
         : Optional.empty();
   }
 
@@ -248,11 +248,11 @@ final class Operation {
     }
   }
 
-  private Optional<Request> startRequest(State next, Request.Phase phase, long nowUs) {
+  private Optional<DeviceRequest> startRequest(State next, DeviceRequest.Phase phase, long nowUs) {
     // A feedback that has changed back since does not confirm this write.
     hasSeenFeedback &= next != State.EXECUTING;
     enterState(next, nowUs);
-    return Optional.of(new Request(command, phase, rawValue));
+    return Optional.of(new DeviceRequest(command, phase, rawValue));
   }
 
   private void scheduleRetry(String waitReason, long earliestUs) {

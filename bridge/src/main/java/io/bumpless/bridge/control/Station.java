@@ -137,7 +137,7 @@ public final class Station {
   }
 
   /** Returns a request that the caller must send at once, and answer by {@link #handleResponse}. */
-  public Optional<Request> takeRequest(long nowUs) {
+  public Optional<DeviceRequest> takeRequest(long nowUs) {
     if (started != null) {
       return started.takeRequest(nowUs);
     }

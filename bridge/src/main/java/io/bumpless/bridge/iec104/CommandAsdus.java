@@ -1,6 +1,6 @@
 package io.bumpless.bridge.iec104;
 
-import io.bumpless.bridge.control.Request;
+import io.bumpless.bridge.control.DeviceRequest;
 import io.bumpless.bridge.points.CommandSpec;
 import io.bumpless.bridge.points.PointType;
 import io.bumpless.bridge.points.StationSpec;
@@ -33,10 +33,10 @@ final class CommandAsdus {
         new byte[] {STATION_INTERROGATION});
   }
 
-  static Asdu createCommand(StationSpec station, Request request, long unixUs) {
+  static Asdu createCommand(StationSpec station, DeviceRequest request, long unixUs) {
     CommandSpec command = request.command();
     double value = request.rawValue();
-    int selectFlag = request.phase() == Request.Phase.EXECUTE ? 0 : SELECT_FLAG;
+    int selectFlag = request.phase() == DeviceRequest.Phase.EXECUTE ? 0 : SELECT_FLAG;
     byte qualifier = (byte) (selectFlag | command.qualifier());
     ByteBuffer element = ByteBuffer.allocate(MAX_ELEMENT_BYTES).order(ByteOrder.LITTLE_ENDIAN);
     PointType type = command.point().type();
@@ -55,7 +55,7 @@ final class CommandAsdus {
     }
     return Asdu.ofObject(
         getTypeId(type) + (station.hasTimeTags() ? TIME_TAG_TYPE_OFFSET : 0),
-        request.phase() == Request.Phase.DESELECT ? Asdu.DEACTIVATION : Asdu.ACTIVATION,
+        request.phase() == DeviceRequest.Phase.DESELECT ? Asdu.DEACTIVATION : Asdu.ACTIVATION,
         station.address(),
         command.point().address(),
         Arrays.copyOf(element.array(), element.position()));

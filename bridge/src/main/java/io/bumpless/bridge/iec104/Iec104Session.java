@@ -2,7 +2,7 @@ package io.bumpless.bridge.iec104;
 
 import io.bumpless.bridge.connection.DeviceConnector;
 import io.bumpless.bridge.connection.DeviceSession;
-import io.bumpless.bridge.control.Request;
+import io.bumpless.bridge.control.DeviceRequest;
 import io.bumpless.bridge.control.Station;
 import io.bumpless.bridge.points.MeasurementSpec;
 import io.bumpless.runtime.Clock;
@@ -66,7 +66,7 @@ public final class Iec104Session extends DeviceSession {
   }
 
   @Override
-  protected void sendRequest(Request request) {
+  protected void sendRequest(DeviceRequest request) {
     unconfirmedCommand = CommandAsdus.createCommand(spec, request, clock.getUnixUs());
     sendMessage(unconfirmedCommand);
   }

@@ -9,7 +9,7 @@ import com.digitalpetri.modbus.pdu.ModbusRequestPdu;
 import com.digitalpetri.modbus.tcp.ModbusTcpCodec;
 import io.bumpless.bridge.connection.DeviceConnector;
 import io.bumpless.bridge.connection.DeviceSession;
-import io.bumpless.bridge.control.Request;
+import io.bumpless.bridge.control.DeviceRequest;
 import io.bumpless.bridge.control.Station;
 import io.bumpless.runtime.Clock;
 import io.netty.channel.Channel;
@@ -59,7 +59,7 @@ public final class ModbusSession extends DeviceSession {
   }
 
   @Override
-  protected void sendRequest(Request request) {
+  protected void sendRequest(DeviceRequest request) {
     sendPdu(
         ModbusValues.createWrite(
             request.command().point(), request.rawValue(), spec.isLowWordFirst()),

@@ -220,12 +220,12 @@ class RedundancyTest {
       }
 
       private void sendRequest() {
-        Request request =
+        DeviceRequest request =
             isAwaitingResponse ? null : station.takeRequest(1000 * nowMs).orElse(null);
         if (request == null) {
           return;
         }
-        boolean isWrite = request.phase() == Request.Phase.EXECUTE;
+        boolean isWrite = request.phase() == DeviceRequest.Phase.EXECUTE;
         assertThat(isWrite && nowMs > ownDeadlineMs).as("a write is late").isFalse();
         isAwaitingResponse = true;
         int connection = connectionCount;

@@ -331,7 +331,7 @@ class StationTest {
   }
 
   private void sendRequests() {
-    Request request = isAwaitingResponse ? null : station.takeRequest(nowUs).orElse(null);
+    DeviceRequest request = isAwaitingResponse ? null : station.takeRequest(nowUs).orElse(null);
     if (request != null) {
       requests.add(request.phase() + " " + request.command().name() + " " + request.rawValue());
       isAwaitingResponse = true;

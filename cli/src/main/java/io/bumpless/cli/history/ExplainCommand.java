@@ -121,8 +121,8 @@ public final class ExplainCommand extends OperatorCommand {
     Map<String, ComponentOutput> outputs = Map.of();
     Map<String, Map<String, HeldValue>> heldValues = Map.of();
     if (recorded != null && !skipsOutputs) {
-      try (Replay replay =
-          new Replay(
+      try (HistoryReplay replay =
+          new HistoryReplay(
               ReplayStart.selectRegion(history, substation),
               new ReplaySources(client, Map.of()),
               gateways::retrieveHistory,

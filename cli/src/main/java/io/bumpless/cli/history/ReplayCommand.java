@@ -73,8 +73,9 @@ public final class ReplayCommand extends OperatorCommand {
           ExitCode.INVALID_INPUT, "--to=" + to + " is before --from=" + from);
     }
     try (HistoryClient gateways = connectGateways();
-        Replay replay = new Replay(history, sources, gateways::retrieveHistory, fromTick, toTick)) {
-      Replay.Result result =
+        HistoryReplay replay =
+            new HistoryReplay(history, sources, gateways::retrieveHistory, fromTick, toTick)) {
+      HistoryReplay.Result result =
           replay.compareCycles(
               selectSubstations(replay.getSubstations()),
               candidate == null ? null : candidate.network(),
@@ -116,10 +117,10 @@ public final class ReplayCommand extends OperatorCommand {
     return jars;
   }
 
-  private static String describeResult(Replay.Result result) {
+  private static String describeResult(HistoryReplay.Result result) {
     StringBuilder text =
         new StringBuilder("ticks " + result.fromTick() + " to " + result.toTick() + "\n");
-    for (Replay.Failure failure : result.failures()) {
+    for (HistoryReplay.Failure failure : result.failures()) {
       text.append(
           Text.escapeControls(
               "%s first failed at tick %d: %s\n"

@@ -32,7 +32,7 @@ public final class SubstationRole implements Role {
   private final SubstationOptions options;
   private final SubstationListener listener;
   private final long sessionId;
-  private final RouteTable routes;
+  private final SubstationRoutes routes;
   private final CycleResolver resolver;
   private final CycleTracker tracker;
   private final List<AbsentLinkQuery> linkQueries = new ArrayList<>();
@@ -46,7 +46,7 @@ public final class SubstationRole implements Role {
     this.options = options;
     this.listener = listener;
     this.sessionId = InputHasher.createSessionId(environment.random().nextLong());
-    this.routes = new RouteTable(environment, options, listener, sessionId);
+    this.routes = new SubstationRoutes(environment, options, listener, sessionId);
     this.resolver = new CycleResolver(sessionId, environment.random());
     this.tracker = new CycleTracker(environment, options, listener, resolver);
     this.inputQueue =

@@ -48,7 +48,7 @@ public final class AssignmentBuilder {
   }
 
   /** Takes the next layout, and returns the difference for each node that has one. */
-  public Map<String, Delta> applyLayout(Layout layout) {
+  public Map<String, AssignmentDelta> applyLayout(Layout layout) {
     Set<Integer> streamIds = updateCuts(layout);
     updateRegions(layout, streamIds);
     streamIds.forEach(streamId -> fragments.updateComponent(streamId, layout.getRegionMap()));
@@ -66,7 +66,7 @@ public final class AssignmentBuilder {
     workers.updatePrivateEntries(layout, summariesByRegion.values(), fragments.getSteps());
     gateways.updatePrivateEntries(layout.getDesired());
     previous = layout;
-    Map<String, Delta> deltasByNode = new LinkedHashMap<>();
+    Map<String, AssignmentDelta> deltasByNode = new LinkedHashMap<>();
     workers.getTable().takeDeltas(deltasByNode);
     gateways.getTable().takeDeltas(deltasByNode);
     return deltasByNode;

@@ -26,7 +26,7 @@ final class ConnectedParts {
   private final Map<Integer, Integer> groupIdsByStream;
   private boolean isSplit;
 
-  ConnectedParts(List<Timeline> timelines, Map<Integer, Integer> groupIdsByStream) {
+  ConnectedParts(List<ComponentTimeline> timelines, Map<Integer, Integer> groupIdsByStream) {
     this.groupIdsByStream = groupIdsByStream;
     long firstEpoch =
         timelines.stream()
@@ -34,10 +34,10 @@ final class ConnectedParts {
             .min()
             .orElse(0);
     setsByEpoch.put(firstEpoch, new DisjointSets());
-    List<Timeline> constant = new ArrayList<>();
-    List<Timeline> varying = new ArrayList<>();
-    for (Timeline timeline : timelines) {
-      List<Timeline.Phase> rewirings = timeline.listRewirings();
+    List<ComponentTimeline> constant = new ArrayList<>();
+    List<ComponentTimeline> varying = new ArrayList<>();
+    for (ComponentTimeline timeline : timelines) {
+      List<ComponentTimeline.Phase> rewirings = timeline.listRewirings();
       if (rewirings.size() == 1 && timeline.findRevision(firstEpoch) != null) {
         constant.add(timeline);
         for (int inputId : timeline.listInputIds()) {
@@ -71,10 +71,10 @@ final class ConnectedParts {
         .findRoot(constantSets.findRoot(streamId));
   }
 
-  private void connectEpoch(long epoch, List<Timeline> varying, IntHashSet constantRoots) {
+  private void connectEpoch(long epoch, List<ComponentTimeline> varying, IntHashSet constantRoots) {
     DisjointSets sets = requireNonNull(setsByEpoch.get(epoch));
     List<Integer> memberIds = new ArrayList<>(constantRoots);
-    for (Timeline timeline : varying) {
+    for (ComponentTimeline timeline : varying) {
       Revision revision = timeline.findRevision(epoch);
       if (revision != null) {
         memberIds.add(timeline.streamId());

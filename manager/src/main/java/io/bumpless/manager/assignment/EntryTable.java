@@ -157,7 +157,7 @@ final class EntryTable {
   }
 
   /** Adds, for each node whose assignment has changed since the last call, that change. */
-  void takeDeltas(Map<String, Delta> deltasByNode) {
+  void takeDeltas(Map<String, AssignmentDelta> deltasByNode) {
     for (Node node : nodes) {
       long baseDigest = node.digest;
       List<byte[]> encodings = new ArrayList<>();
@@ -180,7 +180,8 @@ final class EntryTable {
       if (!encodings.isEmpty() || !removedKeys.isEmpty()) {
         deltasByNode.put(
             node.name,
-            new Delta(baseDigest, node.digest, encodeEdits(encodings, removedKeys), changesPlans));
+            new AssignmentDelta(
+                baseDigest, node.digest, encodeEdits(encodings, removedKeys), changesPlans));
       }
     }
   }

@@ -79,11 +79,11 @@ final class FragmentEntries {
   /** Takes the component {@code streamId} as it is in {@code regions}, or its absence. */
   void updateComponent(int streamId, RegionMap regions) {
     DeployedComponent component = regions.getDeployment().components().get(streamId);
-    Timeline old = steps.findTimeline(streamId);
-    Timeline timeline =
+    ComponentTimeline old = steps.findTimeline(streamId);
+    ComponentTimeline timeline =
         component == null
             ? null
-            : Timeline.create(
+            : ComponentTimeline.create(
                 component, regions.getRegion(streamId).getId(), regions.getDeployment());
     if (timeline != null && timeline.equals(old)) {
       return;
@@ -126,7 +126,7 @@ final class FragmentEntries {
     if (region == null || region.getId() != regionId) {
       return;
     }
-    List<Timeline> timelines =
+    List<ComponentTimeline> timelines =
         region.components().stream()
             .map(component -> requireNonNull(steps.findTimeline(component.streamId())))
             .toList();
@@ -136,7 +136,7 @@ final class FragmentEntries {
       partsByRegion.put(regionId, parts);
     }
     if (wasSplit || parts.isSplit()) {
-      for (Timeline timeline : timelines) {
+      for (ComponentTimeline timeline : timelines) {
         steps.getSpans(timeline.streamId()).forEach(span -> changedStages.add(span.stage()));
       }
     }

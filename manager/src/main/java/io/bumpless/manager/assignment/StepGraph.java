@@ -33,10 +33,10 @@ final class StepGraph {
 
   /** One component. */
   private static final class Vertex {
-    final Timeline timeline;
+    final ComponentTimeline timeline;
     List<Span> spans;
 
-    Vertex(Timeline timeline, List<Span> spans) {
+    Vertex(ComponentTimeline timeline, List<Span> spans) {
       this.timeline = timeline;
       this.spans = spans;
     }
@@ -55,9 +55,10 @@ final class StepGraph {
   private final Int2ObjectHashMap<List<Integer>> consumerIdsByStream = new Int2ObjectHashMap<>();
 
   /** Nearly a topological order, so most components are recomputed once. */
-  private final NavigableSet<Timeline> outdated =
+  private final NavigableSet<ComponentTimeline> outdated =
       new TreeSet<>(
-          Comparator.comparingLong(Timeline::plannedFinishUs).thenComparingInt(Timeline::streamId));
+          Comparator.comparingLong(ComponentTimeline::plannedFinishUs)
+              .thenComparingInt(ComponentTimeline::streamId));
 
   private final Consumer<SpanEdit> onEdit;
   private long maxPlannedFinishUs;
@@ -66,7 +67,7 @@ final class StepGraph {
     this.onEdit = onEdit;
   }
 
-  @Nullable Timeline findTimeline(int streamId) {
+  @Nullable ComponentTimeline findTimeline(int streamId) {
     Vertex vertex = vertices.get(streamId);
     return vertex == null ? null : vertex.timeline;
   }
@@ -81,7 +82,7 @@ final class StepGraph {
   }
 
   /** Null removes the component. The spans follow in {@link #recomputeSpans}. */
-  void setTimeline(int streamId, @Nullable Timeline timeline) {
+  void setTimeline(int streamId, @Nullable ComponentTimeline timeline) {
     Vertex old = vertices.remove(streamId);
     List<Integer> oldInputIds = old == null ? List.of() : old.timeline.listInputIds();
     List<Integer> inputIds = timeline == null ? List.of() : timeline.listInputIds();
@@ -107,7 +108,7 @@ final class StepGraph {
 
   void recomputeSpans() {
     while (!outdated.isEmpty()) {
-      Timeline timeline = outdated.removeFirst();
+      ComponentTimeline timeline = outdated.removeFirst();
       Vertex vertex = requireNonNull(vertices.get(timeline.streamId()));
       SpanEdit edit = new SpanEdit(timeline.streamId(), vertex.spans, computeSpans(timeline));
       if (!edit.after().equals(edit.before())) {
@@ -157,7 +158,7 @@ final class StepGraph {
     onEdit.accept(edit);
   }
 
-  private List<Span> computeSpans(Timeline timeline) {
+  private List<Span> computeSpans(ComponentTimeline timeline) {
     NavigableSet<Long> epochs = new TreeSet<>();
     timeline.phases().forEach(phase -> epochs.add(phase.firstEpoch()));
     for (int inputId : timeline.listInputIds()) {
@@ -187,7 +188,7 @@ final class StepGraph {
     return spans;
   }
 
-  private Stage computeStage(Timeline timeline, Revision revision, long epoch) {
+  private Stage computeStage(ComponentTimeline timeline, Revision revision, long epoch) {
     long finishUs = timeline.plannedFinishUs();
     boolean hasLongPeriod = revision.rates().hasLongPeriod();
     for (int inputId : revision.inputStreamIds()) {

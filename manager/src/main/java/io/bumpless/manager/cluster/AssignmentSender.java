@@ -1,6 +1,6 @@
 package io.bumpless.manager.cluster;
 
-import io.bumpless.manager.assignment.Delta;
+import io.bumpless.manager.assignment.AssignmentDelta;
 import io.bumpless.protocol.AssignmentMessage.Update;
 import io.bumpless.protocol.assignment.AssignmentEdits;
 import io.bumpless.runtime.Transport;
@@ -61,7 +61,7 @@ final class AssignmentSender {
   }
 
   /** Takes the change to {@code newVersion}, and passes it on if the node {@code isUp}. */
-  void addDelta(long newVersion, Delta delta, boolean isUp) {
+  void addDelta(long newVersion, AssignmentDelta delta, boolean isUp) {
     version = newVersion;
     digest = delta.digest();
     planVersion = delta.changesPlans() ? version : planVersion;

@@ -1,7 +1,7 @@
 package io.bumpless.manager.cluster;
 
 import io.bumpless.manager.assignment.AssignmentBuilder;
-import io.bumpless.manager.assignment.Delta;
+import io.bumpless.manager.assignment.AssignmentDelta;
 import io.bumpless.manager.state.DesiredState;
 import io.bumpless.model.Topology;
 import io.bumpless.runtime.Scheduler;
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * loop. It skips the states that pass meanwhile.
  */
 final class LayoutTracker {
-  private record Derived(Layout layout, Map<String, Delta> deltasByNode) {}
+  private record Derived(Layout layout, Map<String, AssignmentDelta> deltasByNode) {}
 
   private final Scheduler scheduler;
   private final Topology topology;
@@ -40,7 +40,7 @@ final class LayoutTracker {
    * then gets it, with the change of each node's assignment.
    */
   @Nullable Layout updateLayout(
-      DesiredState desired, BiConsumer<Layout, Map<String, Delta>> onDerived) {
+      DesiredState desired, BiConsumer<Layout, Map<String, AssignmentDelta>> onDerived) {
     if (layout != null && layout.getDesired().version() == desired.version()) {
       return layout;
     }
@@ -67,7 +67,7 @@ final class LayoutTracker {
 
   private Derived deriveLayout(DesiredState desired, @Nullable Layout previous) {
     Layout derived = new Layout(desired, topology, checkpointInterval, previous);
-    Map<String, Delta> deltasByNode = assignments.applyLayout(derived);
+    Map<String, AssignmentDelta> deltasByNode = assignments.applyLayout(derived);
     // The simulator and the tests enable assertions.
     assert assignments.findDivergentNodes().isEmpty()
         : "the incremental assignments of %s differ from those derived from version=%d alone"

@@ -1,7 +1,7 @@
 package io.bumpless.manager.cluster;
 
 import io.bumpless.manager.ManagerSettings;
-import io.bumpless.manager.assignment.Delta;
+import io.bumpless.manager.assignment.AssignmentDelta;
 import io.bumpless.manager.health.ReportTotals;
 import io.bumpless.manager.state.DesiredState;
 import io.bumpless.model.NodeRole;
@@ -227,14 +227,14 @@ public final class NodeMonitor {
             && !state.gatewayStatus.groups().stream().allMatch(GatewayReport.GroupStatus::isVoter));
   }
 
-  private void installLayout(Layout built, Map<String, Delta> deltasByNode) {
+  private void installLayout(Layout built, Map<String, AssignmentDelta> deltasByNode) {
     if (layout == null || !layout.getAppliedRegionMap().hasSameEdges(built.getAppliedRegionMap())) {
       totals.retainComponents(built.getDesired().deployment().components().keySet());
     }
     layout = built;
     for (NodeState state : nodes.values()) {
       state.isRetired = built.isRetired(state.node.name());
-      Delta delta = deltasByNode.get(state.node.name());
+      AssignmentDelta delta = deltasByNode.get(state.node.name());
       if (delta != null) {
         state.sender.addDelta(built.getDesired().version(), delta, failures.isUp(state));
       }

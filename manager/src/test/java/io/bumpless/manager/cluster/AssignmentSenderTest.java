@@ -2,7 +2,7 @@ package io.bumpless.manager.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.bumpless.manager.assignment.Delta;
+import io.bumpless.manager.assignment.AssignmentDelta;
 import io.bumpless.protocol.AssignmentMessage.Update;
 import io.bumpless.protocol.Message;
 import io.bumpless.runtime.Transport;
@@ -97,7 +97,9 @@ class AssignmentSenderTest {
 
   private void addDelta(long version, boolean changesPlans) {
     sender.addDelta(
-        version, new Delta(version - 1, version, new byte[SMALL_BYTES], changesPlans), true);
+        version,
+        new AssignmentDelta(version - 1, version, new byte[SMALL_BYTES], changesPlans),
+        true);
   }
 
   private void reportVersion(long version) {

@@ -57,8 +57,8 @@ public final class ApiServer implements AutoCloseable {
     routes.add(Metrics.createRoute(service, credential));
     // Every certificate of the cluster may connect, so that a refusal can state its cause.
     SSLContext sslContext = credential.createSslContext(_ -> true);
-    Dispatcher dispatcher =
-        new Dispatcher(routes, credential.createTrustManager(_ -> true), origins, exchanges);
+    RequestDispatcher dispatcher =
+        new RequestDispatcher(routes, credential.createTrustManager(_ -> true), origins, exchanges);
     server = HttpsServer.create(address, MAX_CONNECTIONS, "/", dispatcher);
     server.setExecutor(exchanges);
     server.setHttpsConfigurator(

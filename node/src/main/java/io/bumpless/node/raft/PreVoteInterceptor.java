@@ -12,7 +12,7 @@ import org.apache.ratis.thirdparty.io.grpc.ServerInterceptor;
 
 /**
  * Withholds a pre-vote from a candidate whose term is later than this manager's. A term then starts
- * only after a majority has stored the one before it, which {@link VoterRecovery} relies on. A
+ * only after a majority has stored the one before it, which {@link RaftVoterRecovery} relies on. A
  * manager in an earlier term catches up from the replies to its own pre-vote requests.
  */
 final class PreVoteInterceptor implements ServerInterceptor {

@@ -63,18 +63,18 @@ final class RaftDirectory {
    */
   Content readContent() throws IOException {
     recoverFromCrash();
-    List<SegmentFile> segments =
+    List<RaftSegmentFile> segments =
         listFiles(currentDirectory, "log_*").stream()
-            .flatMap(file -> SegmentFile.parseName(file).stream())
-            .sorted(Comparator.comparingLong(SegmentFile::firstIndex))
+            .flatMap(file -> RaftSegmentFile.parseName(file).stream())
+            .sorted(Comparator.comparingLong(RaftSegmentFile::firstIndex))
             .toList();
     RaftState.Snapshot snapshot = null;
     List<RaftState.Entry> entries = new ArrayList<>();
     Exception corruption = null;
     boolean isLastEntryTorn = false;
     try {
-      snapshot = SnapshotFiles.readLatest(snapshotDirectory);
-      for (SegmentFile segment : segments) {
+      snapshot = RaftSnapshotFiles.readLatest(snapshotDirectory);
+      for (RaftSegmentFile segment : segments) {
         if (segment.readEntries(snapshot == null ? 0 : snapshot.index() + 1, entries)) {
           isLastEntryTorn = segment.equals(segments.getLast());
           throw new CorruptedFileException(segment.path().toFile(), "its last entry is incomplete");
@@ -103,7 +103,7 @@ final class RaftDirectory {
     FileUtils.deleteFully(replacedRoot);
     try (RaftStorage storage = openStorage(stagedRoot)) {
       if (raftState.snapshot() != null) {
-        SnapshotFiles.writeSnapshot(openSnapshots(storage), raftState.snapshot());
+        RaftSnapshotFiles.writeSnapshot(openSnapshots(storage), raftState.snapshot());
       }
       if (!raftState.entries().isEmpty()) {
         writeEntries(storage, raftState.entries());
@@ -194,7 +194,7 @@ final class RaftDirectory {
     int largestBytes = entries.stream().mapToInt(entry -> entry.encoded().length).max().orElse(0);
     try (SegmentedRaftLogOutputStream output =
         new SegmentedRaftLogOutputStream(
-            directory.resolve(SegmentFile.OPEN_PREFIX + entries.getFirst().index()).toFile(),
+            directory.resolve(RaftSegmentFile.OPEN_PREFIX + entries.getFirst().index()).toFile(),
             false,
             Long.MAX_VALUE,
             RatisSettings.PREALLOCATED_SIZE.getSize(),

@@ -60,7 +60,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
   private final ManagerLinks links;
   private @Nullable StateMachine stateMachine;
   private @Nullable RaftSource source;
-  private @Nullable VoterRecovery recovery;
+  private @Nullable RaftVoterRecovery recovery;
   private volatile @Nullable RunningServer server;
   private volatile boolean isClosed;
   private X509Certificate connectedCertificate;
@@ -283,7 +283,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
 
   private void queryPeers(RaftDirectory.Content content, LogLineage lineage, long minimumTerm) {
     recovery =
-        new VoterRecovery(
+        new RaftVoterRecovery(
             environment,
             getPeerNames(),
             content.raftState(),
@@ -293,7 +293,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
   }
 
   private void verifyLineage(
-      RaftDirectory.Content content, LogLineage local, VoterRecovery.Result result) {
+      RaftDirectory.Content content, LogLineage local, RaftVoterRecovery.Result result) {
     Map<String, LogMarkers> peerMarkers = requireNonNull(recovery).getPeerMarkers();
     boolean isLocalLogBlank =
         content.raftState().getLogEnd().getIndex() >= 0
@@ -340,7 +340,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     }
   }
 
-  private void finishRecovery(RaftDirectory.Content content, VoterRecovery.Result result) {
+  private void finishRecovery(RaftDirectory.Content content, RaftVoterRecovery.Result result) {
     RaftState raftState = Objects.requireNonNullElse(result.peerRaftState(), content.raftState());
     if (content.corruption() != null
         && !content.isLastEntryTorn()

@@ -92,7 +92,7 @@ final class StateMachineAdapter extends BaseStateMachine {
   }
 
   RaftState.@Nullable Snapshot readLatestSnapshot() throws IOException {
-    return SnapshotFiles.readLatest(requireNonNull(directory).getStateMachineDir().toPath());
+    return RaftSnapshotFiles.readLatest(requireNonNull(directory).getStateMachineDir().toPath());
   }
 
   @Override
@@ -124,7 +124,7 @@ final class StateMachineAdapter extends BaseStateMachine {
     }
     byte[] state = capture.join().get();
     try {
-      SnapshotFiles.writeSnapshot(
+      RaftSnapshotFiles.writeSnapshot(
           snapshots, new RaftState.Snapshot(applied.getTerm(), applied.getIndex(), state));
     } catch (IOException e) {
       // Ratis would only log it.

@@ -148,10 +148,10 @@ class RaftDirectoryTest {
       snapshots.init(storage);
       Files.writeString(snapshotDirectory.resolve("snapshot.2_9.md5"), "corrupt");
 
-      SnapshotFiles.writeSnapshot(snapshots, new RaftState.Snapshot(3, 12, new byte[5]));
+      RaftSnapshotFiles.writeSnapshot(snapshots, new RaftState.Snapshot(3, 12, new byte[5]));
 
       assertThat(snapshots.getLatestSnapshot().getIndex()).isEqualTo(12);
-      assertThat(SnapshotFiles.readLatest(snapshotDirectory).index()).isEqualTo(12);
+      assertThat(RaftSnapshotFiles.readLatest(snapshotDirectory).index()).isEqualTo(12);
     }
   }
 

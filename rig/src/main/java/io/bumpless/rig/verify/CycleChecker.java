@@ -19,10 +19,10 @@ final class CycleChecker {
 
   private final Scenario scenario;
   private final long firstTick;
-  private final Replay replay;
+  private final ReferenceReplay replay;
   private final Violations violations;
 
-  CycleChecker(Scenario scenario, long firstTick, Replay replay, Violations violations) {
+  CycleChecker(Scenario scenario, long firstTick, ReferenceReplay replay, Violations violations) {
     this.scenario = scenario;
     this.firstTick = firstTick;
     this.replay = replay;

@@ -57,7 +57,7 @@ final class TimelinessChecker {
   }
 
   /** Counts the {@code rows} of the tick that {@code replay} has just run. */
-  void addTick(long tick, List<CycleRow> rows, Replay replay) {
+  void addTick(long tick, List<CycleRow> rows, ReferenceReplay replay) {
     List<WindowCounter.CycleSample> cycles =
         rows.stream()
             .filter(

@@ -49,7 +49,8 @@ public final class Verifier {
     Timeline timeline = new Timeline(run);
     TimelinessChecker timeliness = new TimelinessChecker(scenario, history, timeline);
 
-    try (Replay replay = new Replay(scenario, activations, history.absentLinks());
+    try (ReferenceReplay replay =
+            new ReferenceReplay(scenario, activations, history.absentLinks());
         MappingIterator<CycleRow> rowIterator = directory.readCycles()) {
       CycleChecker cycles = new CycleChecker(scenario, run.firstTick(), replay, violations);
       // A component with step_when_absent runs from its activation, before any input.

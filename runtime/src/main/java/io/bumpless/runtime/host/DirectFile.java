@@ -17,7 +17,7 @@ final class DirectFile implements StorageFile {
   static final int BLOCK_BYTES = 4_096;
   private static final int WINDOW_BYTES = 512 * 1024;
 
-  private final ChannelFile file;
+  private final ChannelStorageFile file;
   private final ByteBuf memory;
   private final ByteBuffer window;
 
@@ -27,7 +27,7 @@ final class DirectFile implements StorageFile {
   private boolean isWindowDirty;
   private long sizeBytes;
 
-  DirectFile(ChannelFile file) throws IOException {
+  DirectFile(ChannelStorageFile file) throws IOException {
     this.file = file;
     this.sizeBytes = file.getSize();
     this.memory = PooledByteBufAllocator.DEFAULT.directBuffer(WINDOW_BYTES + BLOCK_BYTES);

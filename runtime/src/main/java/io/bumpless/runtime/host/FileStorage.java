@@ -50,8 +50,8 @@ public final class FileStorage implements Storage, Closeable {
   @Override
   public StorageFile open(String name, AccessPattern accessPattern) throws IOException {
     return accessPattern == AccessPattern.SEQUENTIAL && hasDirectIo
-        ? new DirectFile(new ChannelFile(directory, openChannel(name, DIRECT), monitor))
-        : new ChannelFile(directory, openChannel(name), monitor);
+        ? new DirectFile(new ChannelStorageFile(directory, openChannel(name, DIRECT), monitor))
+        : new ChannelStorageFile(directory, openChannel(name), monitor);
   }
 
   @Override

@@ -28,7 +28,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Recomputes a range of past ticks in this process, and compares it with the recorded commands. */
-final class Replay implements AutoCloseable {
+final class HistoryReplay implements AutoCloseable {
   /**
    * The result of {@code bumpless replay}.
    *
@@ -56,7 +56,7 @@ final class Replay implements AutoCloseable {
   private Set<String> requiredNames = Set.of();
   private @Nullable Duration maxRegionDuration;
 
-  Replay(
+  HistoryReplay(
       NetworkHistory history,
       ReplaySources sources,
       RecordedTicks.PageSource gateways,

@@ -19,7 +19,7 @@ import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The client's substations, the groups that serve them, and its sessions with their gateways. */
-final class RouteTable {
+final class SubstationRoutes {
   private final Environment environment;
   private final SubstationOptions options;
   private final SubstationListener listener;
@@ -39,7 +39,7 @@ final class RouteTable {
   /** Those that their gateway has lost since another last confirmed a kept session. */
   private final Set<GatewaySession> lostSessions = new HashSet<>();
 
-  RouteTable(
+  SubstationRoutes(
       Environment environment,
       SubstationOptions options,
       SubstationListener listener,

@@ -16,8 +16,8 @@ import org.apache.ratis.util.MD5FileUtil;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and writes snapshots in Ratis's layout: one file, and its digest in a second file. */
-final class SnapshotFiles {
-  private SnapshotFiles() {}
+final class RaftSnapshotFiles {
+  private RaftSnapshotFiles() {}
 
   /** Throws {@link CorruptedFileException} only for a failed checksum or an invalid digest file. */
   static RaftState.@Nullable Snapshot readLatest(Path directory) throws IOException {

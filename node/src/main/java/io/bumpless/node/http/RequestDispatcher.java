@@ -26,13 +26,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Authenticates, limits, routes and authorizes each request, and sends its response. */
-final class Dispatcher implements HttpHandler {
+final class RequestDispatcher implements HttpHandler {
   static final int MAX_CONCURRENT_REQUESTS_PER_CLIENT = 128;
 
   private static final int REQUESTS_PER_SECOND = 200;
   private static final int BURST_REQUESTS = 400;
   private static final long REQUEST_COST_NS = 1_000_000_000 / REQUESTS_PER_SECOND;
-  private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
+  private static final Logger LOG = LoggerFactory.getLogger(RequestDispatcher.class);
 
   private final List<Route> routes;
   private final X509TrustManager trustManager;
@@ -41,7 +41,7 @@ final class Dispatcher implements HttpHandler {
   private final TokenBuckets<String> buckets = new TokenBuckets<>(BURST_REQUESTS * REQUEST_COST_NS);
   private final Map<String, Semaphore> permitsByClient = new ConcurrentHashMap<>();
 
-  Dispatcher(
+  RequestDispatcher(
       List<Route> routes,
       X509TrustManager trustManager,
       ManagerOrigins origins,

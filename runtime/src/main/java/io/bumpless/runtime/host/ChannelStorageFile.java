@@ -9,13 +9,13 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 
 /** A {@link StorageFile} on a file channel. */
-final class ChannelFile implements StorageFile {
+final class ChannelStorageFile implements StorageFile {
   private final Path directory;
   private final FileChannel channel;
   private final DiskMonitor monitor;
   private volatile boolean isNameSynced;
 
-  ChannelFile(Path directory, FileChannel channel, DiskMonitor monitor) {
+  ChannelStorageFile(Path directory, FileChannel channel, DiskMonitor monitor) {
     this.monitor = monitor;
     this.directory = directory;
     this.channel = channel;

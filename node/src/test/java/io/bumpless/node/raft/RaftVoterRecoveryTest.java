@@ -20,13 +20,13 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Recovers one of five managers from an empty disk. */
-class VoterRecoveryTest implements Transport, Clock {
+class RaftVoterRecoveryTest implements Transport, Clock {
   private static final RaftState PEER_RAFT_STATE =
       new RaftState(7, null, List.of(new RaftState.Entry(6, 0, new byte[1])));
 
   private final Map<String, Message> lastMessages = new TreeMap<>();
-  private final List<VoterRecovery.Result> results = new ArrayList<>();
-  private VoterRecovery recovery;
+  private final List<RaftVoterRecovery.Result> results = new ArrayList<>();
+  private RaftVoterRecovery recovery;
   private long requestId;
   private long nowNs;
 
@@ -35,7 +35,8 @@ class VoterRecoveryTest implements Transport, Clock {
     Environment environment = new Environment("self", this, null, this, null, new Random(1));
     RaftState emptyRaftState = new RaftState(0, null, List.of());
     recovery =
-        new VoterRecovery(environment, List.of("a", "b", "c", "d"), emptyRaftState, results::add);
+        new RaftVoterRecovery(
+            environment, List.of("a", "b", "c", "d"), emptyRaftState, results::add);
     recovery.sendRequests();
     requestId = ((Recover) lastMessages.get("a")).requestId();
   }
@@ -48,7 +49,7 @@ class VoterRecoveryTest implements Transport, Clock {
     assertThat(results).isEmpty();
 
     addEmptyPositions(3, "d");
-    assertThat(results).containsExactly(new VoterRecovery.Result(9, null));
+    assertThat(results).containsExactly(new RaftVoterRecovery.Result(9, null));
   }
 
   /** The silent peer may be a candidate of term 4 that holds the previous process's vote. */
@@ -60,7 +61,7 @@ class VoterRecoveryTest implements Transport, Clock {
     assertThat(results).isEmpty();
 
     addEmptyPositions(4, "c");
-    assertThat(results).containsExactly(new VoterRecovery.Result(4, null));
+    assertThat(results).containsExactly(new RaftVoterRecovery.Result(4, null));
   }
 
   @Test
@@ -68,7 +69,7 @@ class VoterRecoveryTest implements Transport, Clock {
     recovery.raiseTerm(5);
     addEmptyPositions(3, "a", "b", "c", "d");
 
-    assertThat(results).containsExactly(new VoterRecovery.Result(5, null));
+    assertThat(results).containsExactly(new RaftVoterRecovery.Result(5, null));
   }
 
   /**

@@ -21,7 +21,7 @@ import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 
 /** Recomputes a run tick by tick, switching networks at the reported activation ticks. */
-final class Replay implements AutoCloseable {
+final class ReferenceReplay implements AutoCloseable {
   private record Link(String producer, String consumer) {}
 
   private final Deque<Activation> pendingActivations;
@@ -38,7 +38,8 @@ final class Replay implements AutoCloseable {
   private int linkCount;
   private int droppedLinkCount;
 
-  Replay(Scenario scenario, List<Activation> activations, List<AbsentLinkRow> absentLinks) {
+  ReferenceReplay(
+      Scenario scenario, List<Activation> activations, List<AbsentLinkRow> absentLinks) {
     Map<String, byte[]> artifacts = scenario.getArtifacts();
     this.codeResolver = new CodeResolver(sha256 -> requireNonNull(artifacts.get(sha256)));
     this.interpreter =

@@ -6,4 +6,4 @@ package io.bumpless.manager.assignment;
  * @param digest the sum of the hashes of its entries, so every leader computes the same one
  * @param changesPlans false if only cuts and checkpoint schedules differ
  */
-public record Delta(long baseDigest, long digest, byte[] edits, boolean changesPlans) {}
+public record AssignmentDelta(long baseDigest, long digest, byte[] edits, boolean changesPlans) {}

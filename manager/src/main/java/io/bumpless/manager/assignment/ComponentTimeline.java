@@ -13,13 +13,13 @@ import org.jspecify.annotations.Nullable;
  * @param hosts sorted
  * @param phases ascending
  */
-record Timeline(
+record ComponentTimeline(
     int streamId, int regionId, List<String> hosts, long plannedFinishUs, List<Phase> phases) {
 
   /** A revision from {@code firstEpoch} on, which is 0 if it is in force at the cut. */
   record Phase(long firstEpoch, Revision revision) {}
 
-  static Timeline create(DeployedComponent component, int regionId, Deployment overlap) {
+  static ComponentTimeline create(DeployedComponent component, int regionId, Deployment overlap) {
     List<Phase> phases = new ArrayList<>(component.revisions().size());
     for (Revision revision : component.revisions()) {
       // A selected state is ahead of its region's cut, so the earlier revisions are not retired.
@@ -33,7 +33,7 @@ record Timeline(
     }
     List<String> hosts = new ArrayList<>(component.hosting().hosts());
     hosts.sort(null);
-    return new Timeline(
+    return new ComponentTimeline(
         component.streamId(), regionId, hosts, component.hosting().plannedFinishUs(), phases);
   }
 
@@ -60,7 +60,7 @@ record Timeline(
   }
 
   /** Returns true if {@code other} has the same inputs in every epoch. */
-  boolean hasSameEdges(Timeline other) {
+  boolean hasSameEdges(ComponentTimeline other) {
     List<Phase> rewirings = listRewirings();
     List<Phase> others = other.listRewirings();
     boolean isSame = regionId == other.regionId && rewirings.size() == others.size();

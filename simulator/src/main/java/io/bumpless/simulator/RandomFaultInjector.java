@@ -17,7 +17,7 @@ import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 
 /** Injects random faults, each of which ends by itself. */
-final class FaultInjector {
+final class RandomFaultInjector {
   private static final long MIN_DURATION_NS = 20_000_000;
   private static final long MAX_SHORT_DURATION_NS = 3_000_000_000L;
 
@@ -36,7 +36,7 @@ final class FaultInjector {
   private final Map<String, MemoryStorage> oldDisks = new HashMap<>();
   private long lastFaultEndNs;
 
-  FaultInjector(Simulation simulation, SimulatedCluster cluster, RunLog log) {
+  RandomFaultInjector(Simulation simulation, SimulatedCluster cluster, RunLog log) {
     this.simulation = simulation;
     this.cluster = cluster;
     this.log = log;

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * process. The answering peers are then first moved to the next term, in which this manager
  * abstains, so that neither can complete a quorum that it misses. See journal/manager-restart.md.
  */
-final class VoterRecovery {
+final class RaftVoterRecovery {
   /** An attempt without progress starts again, so that it never depends on one dead peer. */
   private static final long STALL_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
 
@@ -66,7 +66,7 @@ final class VoterRecovery {
   /** The term to adopt, and a peer's Raft state if that is more recent than the local one. */
   record Result(long term, @Nullable RaftState peerRaftState) {}
 
-  VoterRecovery(
+  RaftVoterRecovery(
       Environment environment,
       List<String> peers,
       RaftState localRaftState,

@@ -21,7 +21,7 @@ import picocli.CommandLine.Option;
     name = "state",
     description =
         "Swap and move the largest state, and compare with 1 MiB and the hardware limits.")
-final class StateCommand implements Callable<Integer> {
+final class StateBenchmarkCommand implements Callable<Integer> {
   private static final String SMALL_COMPONENT = "estimator-1";
   private static final int WARMUP_S = 15;
   private static final int LATENCY_SAMPLE_COUNT = 1000;

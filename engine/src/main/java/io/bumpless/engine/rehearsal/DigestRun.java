@@ -12,9 +12,9 @@ import java.util.zip.CRC32C;
  * depends on a worker's live state or progress, so the digests of two workers differ only if the
  * code depends on its process or machine.
  */
-public final class ReferenceRun {
+public final class DigestRun {
 
-  private ReferenceRun() {}
+  private DigestRun() {}
 
   /** Returns a digest of the outputs and state writes up to the first failure, which counts too. */
   public static long computeDigest(

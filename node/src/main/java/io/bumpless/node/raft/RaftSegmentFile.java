@@ -18,21 +18,22 @@ import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
  *
  * @param lastIndex {@link Long#MAX_VALUE} for an open segment
  */
-record SegmentFile(Path path, long firstIndex, long lastIndex) {
+record RaftSegmentFile(Path path, long firstIndex, long lastIndex) {
   static final String OPEN_PREFIX = "log_inprogress_";
 
   private static final Pattern NAME =
       Pattern.compile(OPEN_PREFIX + "(\\d{1,18})|log_(\\d{1,18})-(\\d{1,18})");
 
-  static Optional<SegmentFile> parseName(Path path) {
+  static Optional<RaftSegmentFile> parseName(Path path) {
     Matcher name = NAME.matcher(path.toFile().getName());
     if (!name.matches()) {
       return Optional.empty();
     }
     return Optional.of(
         name.group(1) != null
-            ? new SegmentFile(path, Long.parseLong(name.group(1)), Long.MAX_VALUE)
-            : new SegmentFile(path, Long.parseLong(name.group(2)), Long.parseLong(name.group(3))));
+            ? new RaftSegmentFile(path, Long.parseLong(name.group(1)), Long.MAX_VALUE)
+            : new RaftSegmentFile(
+                path, Long.parseLong(name.group(2)), Long.parseLong(name.group(3))));
   }
 
   /**
