@@ -90,3 +90,10 @@ At `5f94840`, seven of the first 30,000 seeds did not recover (recovery-under-lo
 It reported a wrong command. All replicas agreed, and their steps showed three absent delayed inputs that the checker did not know. They were sealed in a group whose
 only substation was removed before the client had sent it an input, so the client never read that group's log. With those three added by hand, the unchanged run passed. The feed
 now locates every substation of an applied network.
+
+## The CPU time of a seed
+
+With slow components, signals and tracing, a seed seemed to cost 2.2 s, twice as much as before. A profile of 100 seeds on three threads is flat: the roles' own code, with no method above 3.4%. The monitors and the
+final check take 7% together, and collections 2%. Once compiled, a seed takes 1.3 to 1.5 s. The rest was the compiler, which needed about half of the 308 s of that run.
+
+Limits on inlining cut the same seeds to 222 s, but the last 50 took 9% longer (one run each; that with the limits also promoted every survivor at once, which saved 1 s). So `scripts/simulate` uses them for up to 500 seeds.
