@@ -1,5 +1,6 @@
 package io.bumpless.manager;
 
+import io.bumpless.model.Network;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bumpless.manager.state.Transition;
@@ -27,6 +28,29 @@ class OvertakingTest {
     applyRevert();
 
     assertThat(listEdits("lower")).containsExactly("32 -> 16");
+    assertThat(cluster.getChange("lower").warnings()).isEmpty();
+  }
+
+  @Test
+  void overtakenChangeWarnsOfARepeatedEditThatItLoses() {
+    Network base = cluster.network.build();
+    applyEdit("regretted", setGain("16"));
+    cluster.network.getComponent("control-0").version = "2";
+    ChangeRequest repeating =
+        new ChangeRequest("repeating", cluster.network.build(), null, true, "").withBase(base);
+    cluster.awaitResult(cluster.service.submitChange(ManagerFixture.USER, repeating));
+    cluster.awaitState("repeating", ChangeState.HELD);
+
+    applyRevert();
+    cluster.awaitState("repeating", ChangeState.HELD);
+    cluster.awaitResult(cluster.service.commitChange("approver", "repeating"));
+
+    assertThat(cluster.awaitState("repeating", ChangeState.APPLIED).warnings())
+        .singleElement()
+        .asString()
+        .contains("a revert has undone", "filter-0", "gain")
+        .doesNotContain("more");
+    assertThat(listEdits("repeating")).containsExactly("1 -> 2");
   }
 
   @Test

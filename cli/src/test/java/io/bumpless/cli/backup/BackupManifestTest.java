@@ -69,6 +69,7 @@ class BackupManifestTest {
                 0,
                 List.of(),
                 null,
+                List.of(),
                 List.of()),
             null,
             ChangeState.APPLIED,

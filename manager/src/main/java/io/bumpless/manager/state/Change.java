@@ -1,5 +1,6 @@
 package io.bumpless.manager.state;
 
+import java.util.Optional;
 import io.bumpless.manager.migration.LogMigration;
 import io.bumpless.manager.state.LogEntry.Origin;
 import io.bumpless.model.ComponentSpec;
@@ -49,6 +50,7 @@ public record Change(
    * @param logVersion that of a revert's {@link LogEntry.Revert}
    * @param restoredNames the components whose state a revert restores
    * @param selectedNames those of a revert's {@link LogEntry.Revert}
+   * @param overtakingWarnings they name the edits that reverts have removed from the request
    */
   public record Submission(
       String id,
@@ -64,7 +66,28 @@ public record Change(
       @Since(3) int logVersion,
       @Since(3) List<String> restoredNames,
       @Since(3) @Nullable RequestDigest digest,
-      @Since(3) List<String> selectedNames) {}
+      @Since(3) List<String> selectedNames,
+      @Since(4) List<String> overtakingWarnings) {
+
+    private Submission withArtifactsAndWarnings(List<String> newSha256s, List<String> newWarnings) {
+      return new Submission(
+          id,
+          sequence,
+          origin,
+          comment,
+          revertedId,
+          stateMode,
+          newSha256s,
+          contentSha256,
+          rolloutId,
+          autoRevertMs,
+          logVersion,
+          restoredNames,
+          digest,
+          selectedNames,
+          newWarnings);
+    }
+  }
 
   /**
    * How the change ended. {@code details} are kept for the latest applied changes only.
@@ -180,6 +203,7 @@ public record Change(
             0,
             List.of(),
             RequestDigest.of(request),
+            List.of(),
             List.of()),
         request);
   }
@@ -202,7 +226,8 @@ public record Change(
             entry.logVersion(),
             restoredNames,
             null,
-            entry.selectedNames()),
+            entry.selectedNames(),
+            List.of()),
         null);
   }
 
@@ -274,7 +299,7 @@ public record Change(
         submission.rolloutId(),
         submission.autoRevertMs(),
         List.of(),
-        warnings,
+        Stream.concat(submission.overtakingWarnings().stream(), warnings.stream()).toList(),
         revertedBy);
   }
 
@@ -342,22 +367,18 @@ public record Change(
   /** A revert names its JARs only once it is resolved. */
   Change withArtifactsOf(Network entries) {
     Submission completed =
-        new Submission(
-            submission.id(),
-            submission.sequence(),
-            submission.origin(),
-            submission.comment(),
-            submission.revertedId(),
-            submission.stateMode(),
+        submission.withArtifactsAndWarnings(
             Artifacts.collectSha256s(entries.components().stream().map(ComponentSpec::definition)),
-            submission.contentSha256(),
-            submission.rolloutId(),
-            submission.autoRevertMs(),
-            submission.logVersion(),
-            submission.restoredNames(),
-            submission.digest(),
-            submission.selectedNames());
+            submission.overtakingWarnings());
     return new Change(completed, request, state, decision, result, regionNames, warnings);
+  }
+
+  /** Returns this queued change with what a revert has left of its request. */
+  Change withRemainingRequest(ChangeRequest remaining, Optional<String> warning) {
+    List<String> allWarnings =
+        Stream.concat(submission.overtakingWarnings().stream(), warning.stream()).toList();
+    return createQueued(
+        submission.withArtifactsAndWarnings(submission.artifactSha256s(), allWarnings), remaining);
   }
 
   Change withResult(Result newResult) {

@@ -1,5 +1,8 @@
 package io.bumpless.manager.state;
 
+import java.util.Optional;
+import io.bumpless.model.plan.FieldEdit;
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.manager.state.LogEntry.Origin;
@@ -43,8 +46,30 @@ record Overtaking(ChangeQueue changes, AdministrationLog administration) {
           && queued.submission().sequence() < revert.submission().sequence()
           && queued.state() == ChangeState.QUEUED
           && revert.getRevertRules().isOverlapping(revert, queued, order)) {
-        changes.update(Change.createQueued(queued.submission(), update.apply(request)));
+        ChangeRequest remaining = update.apply(request);
+        changes.update(
+            queued.withRemainingRequest(
+                remaining, describeLostEdits(request, remaining, revertedNetwork)));
       }
     }
+  }
+
+  /** Names the fields in which {@code remaining} and {@code request} give different networks. */
+  private static Optional<String> describeLostEdits(
+      ChangeRequest request, ChangeRequest remaining, Network revertedNetwork) {
+    if (request.base() == null) {
+      return Optional.empty();
+    }
+    List<FieldEdit> lost =
+        FieldEdit.listAll(
+            NetworkDiff.compute(
+                remaining.applyTo(revertedNetwork), request.applyTo(revertedNetwork)));
+    return lost.stream()
+        .findFirst()
+        .map(
+            first ->
+                "the change omits an edit that a revert has undone meanwhile: "
+                    + first.formatPath()
+                    + (lost.size() > 1 ? " (and " + (lost.size() - 1) + " more)" : ""));
   }
 }
