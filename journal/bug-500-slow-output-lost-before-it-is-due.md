@@ -15,3 +15,7 @@ that it has received, and skips to the next release tick. Without that, the outp
 A state that a resolution has selected may have an output that no quorum computed. The plan names the tick of the last selection, and no output up to it is published again.
 
 **Tests.** `SlowComponentTest.outputThatIsNotDueYetSurvivesARestartOfAllNodes` and `outputOfAnOldRateSurvivesAMigrationAMoveAndARestartOfAllNodes`.
+
+**Open: a restore.** The backup has the output, but a restored component drops it, because the new cluster's rates start at the first activation. That matters only if the restore ends within one latency of the release;
+an output that is due during an outage is late in any case. Starting the rate earlier would make the gateways wait for the releases of the outage, and report a late output after nearly every restore. They would need the one release
+tick from the backup, and the frame an epoch of the new cluster. `SlowOutputRestoreTest.consumerGetsTheOutputAtItsDueTick` is expected to fail.

@@ -177,7 +177,15 @@ final class SavedStateFixture {
 
   /** Starts an export, and describes it after {@code copyTime}. */
   StateExport createExport(Duration copyTime) {
-    StateExportRequest request = new StateExportRequest(nextId++, COMPONENT);
+    return createExport(COMPONENT, copyTime);
+  }
+
+  byte[] exportSnapshot(String component) {
+    return downloadExport(createExport(component, Duration.ofSeconds(1)), () -> {});
+  }
+
+  private StateExport createExport(String component, Duration copyTime) {
+    StateExportRequest request = new StateExportRequest(nextId++, component);
     String worker = callStateService(service -> service.startExport("operator", request)).worker();
     simulation.runFor(copyTime);
     return callStateService(service -> service.describeExport(worker, request.id()));
