@@ -108,6 +108,7 @@ final class FakeGateway implements Role {
         Math.min(maxResultTick, getTick() - 1),
         GatewayReport.Refusal.NONE,
         List.of(),
+        List.of(),
         new GatewayReport.CycleStatistics(lateCount, 0, 0, 0, recent));
   }
 

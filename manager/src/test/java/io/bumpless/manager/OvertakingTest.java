@@ -1,9 +1,9 @@
 package io.bumpless.manager;
 
-import io.bumpless.model.Network;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bumpless.manager.state.Transition;
+import io.bumpless.model.Network;
 import io.bumpless.model.plan.FieldEdit;
 import io.bumpless.protocol.api.ChangeRequest;
 import io.bumpless.protocol.api.ChangeState;

@@ -50,6 +50,8 @@ public sealed interface GatewayReport extends Message {
    *     log
    * @param laggingMembers those whose votes have recently reached this gateway too late for a cycle
    *     to depend on them
+   * @param lateProducers the slow components whose output has recently not reached this gateway by
+   *     its due tick
    */
   record GroupStatus(
       int groupId,
@@ -60,6 +62,7 @@ public sealed interface GatewayReport extends Message {
       long resultTick,
       Refusal refusal,
       List<String> laggingMembers,
+      List<String> lateProducers,
       CycleStatistics cycles) {}
 
   /** Why a group refuses inputs that arrive in time. */

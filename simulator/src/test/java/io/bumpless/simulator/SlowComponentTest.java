@@ -294,6 +294,23 @@ class SlowComponentTest {
   }
 
   @Test
+  void statusReportsALateOutputUntilTheNextIsOnTime() {
+    applyNetwork(createSlow("scada", 1, LONG_RATE, 1_000, 3, 4, 5));
+    runUntilRelease(LONG_RATE);
+    runForSeconds(9);
+    Stream.of("worker-3", "worker-4", "worker-5").forEach(name -> stallNode(name, 12));
+    runForSeconds(10);
+    assertThat(listLateProducers()).isEmpty();
+
+    runForSeconds(6);
+    assertThat(listLateProducers()).containsOnly("scada");
+
+    runForSeconds(8);
+    assertThat(listLateProducers()).isEmpty();
+    assertThat(testbed.checkHistory()).hasSize(2);
+  }
+
+  @Test
   void overrunningComponentCostsOnlyItsOwnOutputs() {
     applyNetwork(createSlow("scada", 1, SCADA_RATE, 1_000_000, 0, 1, 2));
     runForSeconds(5);
@@ -472,6 +489,13 @@ class SlowComponentTest {
   private void runUntilRelease(StepRate rate) {
     long releaseTick = rate.findReleaseTick(testbed.getCurrentTick() + 1);
     testbed.waitUntil(() -> testbed.getCurrentTick() >= releaseTick, () -> "no release");
+  }
+
+  private List<String> listLateProducers() {
+    return testbed.fetchStatus().problems().stream()
+        .filter(problem -> problem.kind() == Problem.Kind.SLOW_OUTPUT_LATE)
+        .flatMap(problem -> problem.subjects().stream())
+        .toList();
   }
 
   private void restartAllNodes() {

@@ -75,6 +75,7 @@ class SlowOutputRestoreTest {
     return new Network(
         NetworkGenerator.TIMING,
         List.of(new SubstationSpec("north", CONSUMER, null)),
-        List.of(new ComponentSpec(producer, 3, List.of()), new ComponentSpec(consumer, 3, List.of())));
+        List.of(
+            new ComponentSpec(producer, 3, List.of()), new ComponentSpec(consumer, 3, List.of())));
   }
 }

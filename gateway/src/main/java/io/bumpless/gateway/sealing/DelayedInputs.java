@@ -110,6 +110,17 @@ final class DelayedInputs {
         .toList();
   }
 
+  /** Returns the slow producers of the running revision that have recently been late. */
+  List<String> listLateProducers(GroupRevision running) {
+    return running.delayedLinks().stream()
+        .filter(
+            link ->
+                getReceiver(link) instanceof SlowLinkReceiver receiver
+                    && receiver.hasLateOutput(decided.getEndTick(), running.timing()))
+        .map(DelayedLink::producer)
+        .toList();
+  }
+
   /** Adds the activation ticks that this group has learned before the managers. */
   GroupRevision resolveRates(GroupRevision revision) {
     return revision.mapRates(rates -> rates.resolveTicks(decided::getFirstTickFrom));

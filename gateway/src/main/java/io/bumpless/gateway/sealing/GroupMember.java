@@ -5,6 +5,7 @@ import io.bumpless.model.Value;
 import io.bumpless.protocol.ActivationAttempt;
 import io.bumpless.protocol.ActivationState;
 import io.bumpless.protocol.GatewayAssignment;
+import io.bumpless.protocol.GatewayAssignment.GroupRevision;
 import io.bumpless.protocol.GatewayCommand;
 import io.bumpless.protocol.GatewayReport;
 import io.bumpless.protocol.GroupMessage;
@@ -261,6 +262,11 @@ final class GroupMember {
 
   GatewayReport.Refusal getRefusal() {
     return admission.getRefusal();
+  }
+
+  List<String> listLateProducers() {
+    GroupRevision running = timeline.findRevision(decided.getEpochAt(decided.getEndTick()));
+    return running == null ? List.of() : delayedInputs.listLateProducers(running);
   }
 
   List<String> listLaggingMembers() {

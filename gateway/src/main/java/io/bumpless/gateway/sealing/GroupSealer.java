@@ -192,6 +192,7 @@ public final class GroupSealer implements Sealer {
         resultTick,
         group.getRefusal(),
         group.listLaggingMembers(),
+        group.listLateProducers(),
         cycles);
   }
 

@@ -2,6 +2,7 @@ package io.bumpless.gateway.sealing;
 
 import io.bumpless.model.HeldValue;
 import io.bumpless.model.StepRate;
+import io.bumpless.model.Timing;
 import io.bumpless.model.ValueKind;
 import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.GatewayAssignment.DelayedLink;
@@ -22,8 +23,13 @@ final class SlowLinkReceiver extends LinkReceiver {
   @SuppressWarnings("ArrayRecordComponent") // It is neither compared nor modified.
   private record Output(long epoch, byte[] sealed) {}
 
+  private static final long MIN_LATE_REPORT_US = 3_000_000;
+
   private final NavigableMap<Long, Output> outputsByReleaseTick = new TreeMap<>();
   private boolean isStalled;
+
+  /** The last decided tick while an output was overdue. */
+  private long lateTick = RateHistory.NO_TICK;
 
   SlowLinkReceiver(Context context, DelayedLink link, long decidedEndTick) {
     super(
@@ -76,12 +82,23 @@ final class SlowLinkReceiver extends LinkReceiver {
     subscription.release(pendingTick);
     long firstTick = rates.findFirstTick();
     long endTick = subscription.getEndTick();
+    long unreceivedTick = rates.findFirstPendingTick(endTick, 0);
+    if (unreceivedTick < rates.findFirstPendingTick(endTick, decidedEndTick)) {
+      lateTick = decidedEndTick - 1;
+    }
     long neededTick = findFirstNeededTick(rates, endTick, decidedEndTick);
     if (firstTick != Epoch.NOT_ACTIVATED
         && endTick < Math.max(firstTick, Math.min(neededTick, decidedEndTick - MAX_LAG_TICKS))) {
-      isStalled |= rates.findFirstPendingTick(endTick, 0) < neededTick;
+      isStalled |= unreceivedTick < neededTick;
       subscription.restartAt(neededTick);
     }
+  }
+
+  /** Returns true for a period after an output was overdue, and for at least three seconds. */
+  boolean hasLateOutput(long decidedEndTick, Timing timing) {
+    long reportTicks =
+        Math.max(link.rates().getNewestRate().periodTicks(), timing.countTicks(MIN_LATE_REPORT_US));
+    return lateTick != RateHistory.NO_TICK && decidedEndTick <= lateTick + reportTicks;
   }
 
   /** A change can add a release at any undecided tick. */

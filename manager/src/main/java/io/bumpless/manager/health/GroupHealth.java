@@ -8,6 +8,7 @@ import io.bumpless.protocol.GatewayAssignment;
 import io.bumpless.protocol.GatewayReport;
 import io.bumpless.protocol.api.Problem;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -135,6 +136,7 @@ public final class GroupHealth {
     }
     if (!getSubstations().isEmpty()) {
       collectCycleProblems(problems);
+      collectLateOutputs(problems);
     }
     for (GatewayReport.SubstationStatus substation : recent.substations()) {
       if (!substation.alarm().isEmpty()) {
@@ -201,6 +203,22 @@ public final class GroupHealth {
       if (!cause.isEmpty()) {
         problems.addProblem(
             Problem.Kind.INPUTS_REFUSED, name, "group " + name + " refuses inputs until " + cause);
+      }
+    }
+  }
+
+  /** An output that only a minority of the members lacks is sealed. */
+  private void collectLateOutputs(ProblemList problems) {
+    Map<String, Integer> memberCountsByProducer = new HashMap<>();
+    for (GatewayReport.GroupStatus member : members.values()) {
+      for (String producer : member.lateProducers()) {
+        if (memberCountsByProducer.merge(producer, 1, Integer::sum) == group.getMajorityCount()) {
+          problems.addProblem(
+              Problem.Kind.SLOW_OUTPUT_LATE,
+              producer,
+              "an output of %s was late, so its consumers in group %s have kept an older value"
+                  .formatted(producer, group.name()));
+        }
       }
     }
   }

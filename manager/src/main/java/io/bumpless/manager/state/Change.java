@@ -1,6 +1,5 @@
 package io.bumpless.manager.state;
 
-import java.util.Optional;
 import io.bumpless.manager.migration.LogMigration;
 import io.bumpless.manager.state.LogEntry.Origin;
 import io.bumpless.model.ComponentSpec;
@@ -14,6 +13,7 @@ import io.bumpless.protocol.api.ChangeState;
 import io.bumpless.protocol.api.ChangeStatus;
 import io.bumpless.protocol.api.RevertRequest;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Stream;

@@ -1,15 +1,15 @@
 package io.bumpless.manager.state;
 
-import java.util.Optional;
-import io.bumpless.model.plan.FieldEdit;
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.manager.state.LogEntry.Origin;
 import io.bumpless.model.Network;
+import io.bumpless.model.plan.FieldEdit;
 import io.bumpless.model.plan.NetworkDiff;
 import io.bumpless.protocol.api.ChangeRequest;
 import io.bumpless.protocol.api.ChangeState;
+import java.util.List;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 
 /** Which unfinished changes a revert overtakes, and what it leaves of their edits. */

@@ -56,6 +56,7 @@ public record Problem(
     COMPONENT_ALARM(Severity.WARNING),
     SUBSTATION_ALARM(Severity.WARNING),
     CYCLES_MISSED(Severity.WARNING),
+    SLOW_OUTPUT_LATE(Severity.WARNING),
     GATEWAY_DOWN(Severity.WARNING),
     GATEWAY_CANNOT_VOTE(Severity.WARNING),
     NODE_DOWN(Severity.WARNING),
