@@ -7,6 +7,7 @@ import io.bumpless.cli.OutputOptions;
 import io.bumpless.rig.cluster.ClusterAccess;
 import io.bumpless.rig.run.Rig;
 import io.bumpless.rig.run.RunOptions;
+import io.bumpless.rig.run.Shard;
 import io.bumpless.rig.scenario.Scenario;
 import io.bumpless.rig.verify.Verdict;
 import io.bumpless.runtime.cluster.ClusterDirectory;
@@ -61,6 +62,11 @@ final class RigRunCommand implements Callable<Integer> {
       description = "Which of those rigs this is, from 0.")
   private int shardIndex;
 
+  @Option(
+      names = "--shard-by-group",
+      description = "Feed all substations of a group from one rig, instead of spreading them.")
+  private boolean isShardedByGroup;
+
   @Mixin private OutputOptions output;
 
   @Override
@@ -71,7 +77,7 @@ final class RigRunCommand implements Callable<Integer> {
     checkInput(shardCount == 1 || clusterDirectory != null, "--shard-count needs --attach");
     RigConsole console = new RigConsole(output);
     Rig rig = console.createRig(scenarioFile, outputDirectory);
-    RunOptions options = new RunOptions(connectionPerSubstation, shardIndex, shardCount);
+    RunOptions options = new RunOptions(connectionPerSubstation, new Shard(shardIndex, shardCount, isShardedByGroup));
     if (clusterDirectory == null) {
       rig.runOnLocalCluster(options);
     } else {

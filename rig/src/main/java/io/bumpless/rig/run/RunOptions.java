@@ -1,15 +1,18 @@
 package io.bumpless.rig.run;
 
+import io.bumpless.rig.scenario.Scenario;
+import java.util.Set;
+
 /**
  * How the rig plays the substations.
  *
  * @param connectionPerSubstation gives each substation its own client, as in the field
- * @param shardIndex which of {@code shardCount} load generators this is, from 0
  */
-public record RunOptions(boolean connectionPerSubstation, int shardIndex, int shardCount) {
-  public static final RunOptions DEFAULT = new RunOptions(false, 0, 1);
+public record RunOptions(boolean connectionPerSubstation, Shard shard) {
+  public static final RunOptions DEFAULT = new RunOptions(false, Shard.WHOLE);
 
-  boolean isInShard(String substation) {
-    return Math.floorMod(substation.hashCode(), shardCount) == shardIndex;
+  /** Returns the substations of {@code scenario} that this rig feeds, also those added later. */
+  Set<String> selectSubstations(Scenario scenario) {
+    return shard.selectNames(scenario.getSubstations());
   }
 }

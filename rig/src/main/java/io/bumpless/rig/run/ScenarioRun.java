@@ -68,7 +68,7 @@ final class ScenarioRun {
     this.recorder = resources.recorder;
     this.tasks = resources.tasks;
     this.progress = progress;
-    this.roster = new FeedRoster(options::isInShard);
+    this.roster = new FeedRoster(options.selectSubstations(scenario)::contains);
     this.changes = new ChangeDriver(resources.operator, roster, tasks, this::handleTransition);
     this.faults =
         new FaultDriver(
@@ -130,7 +130,7 @@ final class ScenarioRun {
   private long chooseFirstTick(long activationTick) throws IOException {
     Timing timing = scenario.getTiming();
     long earliestTick = timing.getTickAt(WallClock.getUnixUs() + START_DELAY_US) + 1;
-    if (options.shardCount() == 1) {
+    if (options.shard().count() == 1) {
       return earliestTick;
     }
     long sharedTick = activationTick + timing.countTicks(SHARED_START_DELAY_US);

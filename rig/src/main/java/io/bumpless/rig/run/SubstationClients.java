@@ -17,7 +17,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -57,12 +56,7 @@ final class SubstationClients implements AutoCloseable {
             recorder.recordResult(result);
           }
         };
-    Set<String> substations = new LinkedHashSet<>();
-    scenario
-        .getChanges()
-        .values()
-        .forEach(change -> change.findSubstations().ifPresent(substations::addAll));
-    substations.removeIf(substation -> !options.isInShard(substation));
+    Set<String> substations = options.selectSubstations(scenario);
     for (String substation : substations) {
       if (clients.isEmpty() || options.connectionPerSubstation()) {
         clients.add(

@@ -1,5 +1,6 @@
 package io.bumpless.rig.scenario;
 
+import io.bumpless.model.SubstationSpec;
 import io.bumpless.model.Timing;
 import io.bumpless.node.launch.ClusterSize;
 import io.bumpless.rig.feed.Feed;
@@ -44,6 +45,14 @@ public record Scenario(
     changes.put(initial.id(), initial);
     getActions(Action.Change.class).forEach(change -> changes.put(change.id(), change));
     return changes;
+  }
+
+  /** Returns the substations of every network, so a name can occur several times. */
+  public List<SubstationSpec> getSubstations() {
+    return getChanges().values().stream()
+        .filter(change -> change.content() instanceof Action.Content.Parsed)
+        .flatMap(change -> change.getNetwork().substations().stream())
+        .toList();
   }
 
   /** Returns the JARs of all changes, by SHA-256. */
