@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -50,10 +51,12 @@ final class FakeWorker implements Role {
   WorkerAssignment assignment;
 
   private Environment environment;
+  private long startedNs;
   FakeReceiver<WorkerAssignment> receiver = new FakeReceiver<>(new WorkerAssembler());
 
   FakeWorker attachTo(Environment newEnvironment) {
     environment = newEnvironment;
+    startedNs = environment.clock().getMonotonicNs();
     return this;
   }
 
@@ -122,6 +125,7 @@ final class FakeWorker implements Role {
         sequence,
         sequence,
         1,
+        TimeUnit.NANOSECONDS.toSeconds(environment.clock().getMonotonicNs() - startedNs),
         environment.clock().getUnixUs(),
         receiver.version,
         new ReplicaReport(

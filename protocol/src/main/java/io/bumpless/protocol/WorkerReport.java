@@ -19,6 +19,7 @@ public sealed interface WorkerReport extends Message {
    * @param sequence that of the newest poll, plus the time from its arrival to the newest
    *     heartbeat. So it never exceeds the leader's time at which this status was created
    * @param incarnation differs after each restart
+   * @param uptimeS whole seconds since that restart
    * @param assignmentVersion 0 without an assignment
    * @param replicas the facts from which a manager judges their health
    * @param preparations one for each epoch that the assignment asks this worker to prepare
@@ -35,6 +36,7 @@ public sealed interface WorkerReport extends Message {
       long id,
       long sequence,
       long incarnation,
+      long uptimeS,
       long unixUs,
       long assignmentVersion,
       ReplicaReport replicas,

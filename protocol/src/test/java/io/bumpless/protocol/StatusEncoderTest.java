@@ -75,6 +75,7 @@ class StatusEncoderTest {
         id,
         10 * id,
         7,
+        60,
         1000 * id,
         3,
         new ReplicaReport(

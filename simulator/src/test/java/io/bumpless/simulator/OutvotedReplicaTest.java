@@ -77,6 +77,8 @@ class OutvotedReplicaTest {
 
     crashPeers();
     fixture.restartProcesses(List.of("worker-0"));
+    fixture.runSeconds((int) SimulatedCluster.MANAGER_SETTINGS.repairDelay().toSeconds() - 1);
+    assertThat(fixture.simulation.getPathCount(Resolution.Kind.QUORUM_LOWERED)).isZero();
 
     assertSurvivorCountsAlone();
   }

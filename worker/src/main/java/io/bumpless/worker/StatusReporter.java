@@ -9,6 +9,7 @@ import io.bumpless.runtime.trace.EventKind;
 import io.bumpless.worker.region.ReplicaSet;
 import io.bumpless.worker.region.StatusBuilder;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,7 @@ final class StatusReporter {
   private final LongSupplier assignmentVersion;
   private final Supplier<List<String>> listPendingArchiveSources;
   private final long incarnation;
+  private final long startedNs;
   private final StatusEncoder encoder = new StatusEncoder();
   private @Nullable String manager;
   private long sequence;
@@ -49,6 +51,7 @@ final class StatusReporter {
     this.replicas = replicas;
     this.assignmentVersion = assignmentVersion;
     this.incarnation = environment.random().nextLong();
+    this.startedNs = environment.clock().getMonotonicNs();
   }
 
   void handlePoll(String sender, WorkerCommand.Poll poll) {
@@ -106,6 +109,7 @@ final class StatusReporter {
               incarnation + statusCount++,
               sequence,
               incarnation,
+              TimeUnit.NANOSECONDS.toSeconds(environment.clock().getMonotonicNs() - startedNs),
               assignmentVersion.getAsLong(),
               listPendingArchiveSources.get());
       environment.transport().send(manager, encoder.encodeStatus(report));

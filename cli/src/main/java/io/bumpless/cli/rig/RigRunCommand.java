@@ -77,7 +77,9 @@ final class RigRunCommand implements Callable<Integer> {
     checkInput(shardCount == 1 || clusterDirectory != null, "--shard-count needs --attach");
     RigConsole console = new RigConsole(output);
     Rig rig = console.createRig(scenarioFile, outputDirectory);
-    RunOptions options = new RunOptions(connectionPerSubstation, new Shard(shardIndex, shardCount, isShardedByGroup));
+    RunOptions options =
+        new RunOptions(
+            connectionPerSubstation, new Shard(shardIndex, shardCount, isShardedByGroup));
     if (clusterDirectory == null) {
       rig.runOnLocalCluster(options);
     } else {

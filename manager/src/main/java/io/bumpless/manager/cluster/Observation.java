@@ -7,6 +7,7 @@ import io.bumpless.protocol.GatewayAssignment;
 import io.bumpless.protocol.GatewayReport;
 import io.bumpless.protocol.TransferMessage;
 import io.bumpless.protocol.WorkerReport;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
@@ -40,6 +41,12 @@ public record Observation(
 
   public boolean isUp(String node) {
     return workers.containsKey(node) || gateways.containsKey(node);
+  }
+
+  /** Returns true if {@code worker} is up, and has run for less than {@code duration}. */
+  public boolean hasStartedWithin(String worker, Duration duration) {
+    WorkerReport.Status status = workers.get(worker);
+    return status != null && status.uptimeS() < duration.toSeconds();
   }
 
   /**

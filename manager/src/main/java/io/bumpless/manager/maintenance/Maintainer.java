@@ -206,6 +206,7 @@ public final class Maintainer {
         reports,
         components,
         isDisputed,
+        context.settings().repairDelay(),
         component -> confirmations.isConfirmed(reports, region, component),
         resolution);
     components.forEach(component -> FormatOneCuts.recordDigest(reports, component, resolution));

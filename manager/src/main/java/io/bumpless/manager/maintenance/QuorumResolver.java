@@ -3,6 +3,7 @@ package io.bumpless.manager.maintenance;
 import io.bumpless.manager.cluster.Observation;
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.Hosting;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -16,17 +17,25 @@ import java.util.function.Predicate;
 final class QuorumResolver {
   private QuorumResolver() {}
 
-  /** {@code isDisputed} forbids lowering, because the survivor may be the wrong replica. */
+  /**
+   * {@code isDisputed} forbids lowering, because the survivor may be the wrong replica. So does a
+   * survivor that has run for less than {@code repairDelay}: after an outage of all its replicas,
+   * the others are probably starting too.
+   */
   static void resolve(
       ReportIndex reports,
       List<DeployedComponent> components,
       boolean isDisputed,
+      Duration repairDelay,
       Predicate<DeployedComponent> isConfirmed,
       Resolution resolution) {
     Observation observation = reports.observation;
     Set<String> crashingHosts = new HashSet<>();
     components.forEach(component -> crashingHosts.addAll(reports.getCrashes(component).keySet()));
     Set<Integer> suspectIndexes = findSuspectIndexes(reports, components, crashingHosts);
+    // A worker that a step keeps crashing never reaches that uptime.
+    Predicate<String> isStarting =
+        host -> observation.hasStartedWithin(host, repairDelay) && !crashingHosts.contains(host);
     for (DeployedComponent component : components) {
       Hosting hosting = component.hosting();
       int streamId = component.streamId();
@@ -61,7 +70,7 @@ final class QuorumResolver {
                 .filter(isAlive)
                 .filter(host -> !suspectIndexes.contains(hosting.getReplicaIndex(host)))
                 .toList();
-        if (!survivors.isEmpty()) {
+        if (!survivors.stream().allMatch(isStarting)) {
           resolution.setHosting(component, hosting.withVoters(survivors));
           resolution.describe(
               Resolution.Kind.QUORUM_LOWERED,

@@ -60,6 +60,7 @@ public final class StatusBuilder {
       long id,
       long sequence,
       long incarnation,
+      long uptimeS,
       long assignmentVersion,
       List<String> pendingArchiveSources) {
     stateSizes.sort(WorkerReport.StateSize.STREAM_ORDER);
@@ -67,6 +68,7 @@ public final class StatusBuilder {
         id,
         sequence,
         incarnation,
+        uptimeS,
         services.environment().clock().getUnixUs(),
         assignmentVersion,
         new ReplicaReport(
