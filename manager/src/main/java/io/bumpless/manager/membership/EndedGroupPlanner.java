@@ -27,9 +27,7 @@ record EndedGroupPlanner(DesiredState desired, Observation observation, GatewayP
             .map(
                 hosts ->
                     new MemberEdit(
-                        group.groupId(),
-                        new Membership(0, hosts),
-                        hosts.size() < group.gateways().size()))
+                        group.groupId(), new Membership(0, hosts), MemberEdit.Step.MOVE_HISTORY))
             .ifPresent(edits::add);
       }
     }

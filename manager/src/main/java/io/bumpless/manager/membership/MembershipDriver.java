@@ -17,11 +17,6 @@ import org.slf4j.LoggerFactory;
 public final class MembershipDriver {
   private static final Logger LOGGER = LoggerFactory.getLogger(MembershipDriver.class);
 
-  private enum RarePath {
-    MEMBER_CHANGE_STARTED,
-    MEMBER_CHANGE_FINISHED
-  }
-
   private final LeaderContext context;
   private final GatewayAvailability availability;
   private final SlowNodeDetector detector = new SlowNodeDetector();
@@ -49,15 +44,11 @@ public final class MembershipDriver {
     edits.addAll(new EndedGroupPlanner(desired, observation, pool).planEdits());
     for (LogEntry.MemberEdit edit : edits) {
       LOGGER.info(
-          "{} the change of groupId={} to {}",
-          edit.isFinished() ? "Finishing" : "Starting",
+          "Changing the gateways of groupId={} to {}: step={}",
           edit.groupId(),
-          edit.target().gateways());
-      context
-          .environment()
-          .pathCounter()
-          .countPath(
-              edit.isFinished() ? RarePath.MEMBER_CHANGE_FINISHED : RarePath.MEMBER_CHANGE_STARTED);
+          edit.target().gateways(),
+          edit.step());
+      context.environment().pathCounter().countPath(edit.step());
     }
     if (!edits.isEmpty()) {
       context.propose(

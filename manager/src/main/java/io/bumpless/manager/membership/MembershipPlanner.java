@@ -181,7 +181,7 @@ final class MembershipPlanner {
         return Optional.empty();
       }
     }
-    return Optional.of(new MemberEdit(group.groupId(), target, true));
+    return Optional.of(new MemberEdit(group.groupId(), target, MemberEdit.Step.FINISH));
   }
 
   /**
@@ -219,7 +219,7 @@ final class MembershipPlanner {
     pool.moveGroup(group.targetMembership().gateways(), members);
     Membership target =
         new Membership(group.targetMembership().version() + 1, List.copyOf(members));
-    return new MemberEdit(group.groupId(), target, false);
+    return new MemberEdit(group.groupId(), target, MemberEdit.Step.START);
   }
 
   private boolean hasMissingHistory(String gateway) {

@@ -1,5 +1,6 @@
 package io.bumpless.manager.state;
 
+import io.bumpless.manager.state.LogEntry.MemberEdit.Step;
 import io.bumpless.protocol.GatewayAssignment.GroupPlan;
 import io.bumpless.protocol.Membership;
 import java.util.ArrayList;
@@ -12,10 +13,7 @@ import java.util.stream.Stream;
 final class GroupMembers {
   private GroupMembers() {}
 
-  /**
-   * Ignores each edit that was planned for other members than the group's. The target of a removed
-   * group, which has version 0, lists all its hosts.
-   */
+  /** Ignores each edit that was planned for other members than the group's. */
   static DesiredState applyEdits(
       long index,
       DesiredState desired,
@@ -25,18 +23,19 @@ final class GroupMembers {
     List<String> descriptions = new ArrayList<>();
     boolean hasChanged = false;
     for (LogEntry.MemberEdit edit : entry.edits()) {
-      if (edit.target().version() == 0) {
+      if (edit.step() == Step.MOVE_HISTORY) {
         desired = desired.withEndedGroupHosts(index, edit.groupId(), edit.target().gateways());
       }
       GroupPlan group = groups.get(edit.groupId());
       if (group != null && isApplicable(edit, group)) {
         Membership target = edit.target();
-        Stream<String> keptHosts = edit.isFinished() ? Stream.empty() : group.gateways().stream();
+        Stream<String> keptHosts =
+            edit.step() == Step.FINISH ? Stream.empty() : group.gateways().stream();
         List<String> hosts =
             Stream.concat(keptHosts, target.gateways().stream()).distinct().toList();
         groups.put(group.groupId(), group.withMembers(hosts, target));
         hasChanged = true;
-        if (!edit.isFinished()) {
+        if (edit.step() == Step.START) {
           descriptions.add(group.name() + " to " + String.join(", ", target.gateways()));
         }
       }
@@ -54,8 +53,10 @@ final class GroupMembers {
 
   private static boolean isApplicable(LogEntry.MemberEdit edit, GroupPlan group) {
     long version = group.targetMembership().version();
-    return edit.isFinished()
-        ? edit.target().version() == version && group.isChangingMembers()
-        : edit.target().version() == version + 1;
+    return switch (edit.step()) {
+      case START -> edit.target().version() == version + 1;
+      case FINISH -> edit.target().version() == version && group.isChangingMembers();
+      case MOVE_HISTORY -> false;
+    };
   }
 }

@@ -217,13 +217,18 @@ public sealed interface LogEntry {
       @Since(4) Map<Integer, Long> cutTicks)
       implements LogEntry {}
 
-  /**
-   * One step in the members of a group.
-   *
-   * @param isFinished false to make {@code target} the next members; true to release the hosts that
-   *     are not among them
-   */
-  record MemberEdit(int groupId, Membership target, boolean isFinished) {}
+  /** One step in the members of a group. */
+  record MemberEdit(int groupId, Membership target, Step step) {
+    /** What the edit does with its target. */
+    public enum Step {
+      /** Makes it the next members, which host the group beside the present ones. */
+      START,
+      /** Releases the hosts that are not among it. */
+      FINISH,
+      /** Makes it all the hosts of a removed group's history. Its version is ignored. */
+      MOVE_HISTORY
+    }
+  }
 
   /** Changes the members of input groups. */
   @Since(4)
