@@ -119,10 +119,10 @@ The aim was 2,000 fewer lines of production code, and it is missed. These are th
 | "Resolve a dispute by selecting a state" | -1,869 |
 | The history hash, and its check after a power loss (four commits) | +137 |
 | "Let the gateways take the agreed commands before a dispute's fence" | +170 |
-| Six smaller repairs and refactorings | +89 |
-| **The disputes** | **-1,473** |
+| Seven smaller repairs and refactorings | +167 |
+| **The disputes** | **-1,395** |
 | The conversion and the refusal of earlier releases' data (six commits) | +600 |
-| **With that** | **-873** |
+| **With that** | **-795** |
 
 A search of the class files for members that nothing references found none in the dispute code, so no remainder of the recording is left to delete.
 

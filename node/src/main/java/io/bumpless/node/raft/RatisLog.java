@@ -39,7 +39,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The managers' log on Apache Ratis. A start has three phases: read the disk, run a {@link
- * VoterRecovery}, and start Ratis on its result. Confined to the event loop, except for closing.
+ * RaftVoterRecovery}, and start Ratis on its result. Confined to the event loop, except for
+ * closing.
  */
 public final class RatisLog implements ReplicatedLog, Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(RatisLog.class);
@@ -363,7 +364,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
               directory.abstainThroughTerm(result.term(), environment.nodeName());
             },
             () -> {
-              // Ratis can vote before its start returns, and the disk Raft state is then out of
+              // Ratis can vote before its start returns, and the state on disk is then out of
               // date.
               source = null;
               // Ratis's threads inherit the priority of this executor; any other would starve
