@@ -240,7 +240,7 @@ final class FaultFixture {
         .sum();
   }
 
-  private void addActivation(Network network, ChangeStatus status) {
+  void addActivation(Network network, ChangeStatus status) {
     assertThat(status.state()).as("%s", status).isEqualTo(ChangeState.APPLIED);
     activations.add(new Activation(network, status));
     testbed.feed.setSubstations(network.substations().stream().map(SubstationSpec::name).toList());

@@ -7,6 +7,8 @@ import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
 import io.bumpless.model.NodeRole;
 import io.bumpless.model.Topology;
+import io.bumpless.protocol.api.ChangeRequest;
+import io.bumpless.protocol.api.ChangeStatus;
 import io.bumpless.protocol.api.ClusterStatus;
 import io.bumpless.protocol.api.NetworkHistory;
 import io.bumpless.protocol.api.Problem;
@@ -76,6 +78,28 @@ class GatewayMembershipTest {
     fixture.testbed.waitUntilHealthy();
 
     // The check of the history reads the absent links of all ticks from the gateways.
+    assertNoMiss(fixture);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void changeIsAppliedAfterMembersWereReplacedSinceItsPlan(int replacedCount) {
+    FaultFixture fixture = startCluster(6, 1);
+    Network network = createNetwork(1, 1);
+    ChangeRequest request = new ChangeRequest("held", network, null, /* hold= */ true, "");
+    fixture.testbed.callLeader(service -> service.submitChange("operator", request));
+    fixture.runSeconds(3);
+    for (String gateway :
+        List.copyOf(listGroupGateways(fixture).getFirst()).subList(0, replacedCount)) {
+      setDrained(fixture, gateway, true);
+      waitUntilUnused(fixture, gateway);
+    }
+
+    ChangeStatus status =
+        fixture.testbed.awaitChange(service -> service.commitChange("operator", "held"));
+
+    fixture.addActivation(network, status);
+    fixture.runSeconds(1);
     assertNoMiss(fixture);
   }
 
@@ -191,12 +215,14 @@ class GatewayMembershipTest {
   private static FaultFixture startCluster(int gatewayCount, int groupCount) {
     Topology topology = SimulatedCluster.createTopology(gatewayCount, 3, 3, LINK_DELAY_US);
     FaultFixture fixture = new FaultFixture(1, topology, SimulatedCluster.MANAGER_SETTINGS);
-    Network network =
-        new RegionalNetwork(groupCount, 2, 0)
-            .createNetwork(definition -> new ComponentSpec(definition, 3, List.of()));
-    fixture.applyNetwork(network);
+    fixture.applyNetwork(createNetwork(groupCount, 0));
     fixture.runSeconds(3);
     return fixture;
+  }
+
+  private static Network createNetwork(int groupCount, int upgradedCount) {
+    return new RegionalNetwork(groupCount, 2, upgradedCount)
+        .createNetwork(definition -> new ComponentSpec(definition, 3, List.of()));
   }
 
   private static void setDrained(FaultFixture fixture, String gateway, boolean isDrained) {

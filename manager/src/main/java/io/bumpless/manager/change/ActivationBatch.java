@@ -49,8 +49,8 @@ record ActivationBatch(List<Transition> transitions) {
     return batches;
   }
 
-  GroupPlan getDecidingGroup() {
-    return getGroups().getFirst();
+  GroupPlan getDecidingGroup(Deployment deployment) {
+    return deployment.getCurrentGroup(getGroups().getFirst());
   }
 
   /** Returns the earliest activation tick. Few batches need {@code observations} for that. */
@@ -59,7 +59,7 @@ record ActivationBatch(List<Transition> transitions) {
     SlowStepGaps gaps = new SlowStepGaps(deployment, transitions);
     return gaps.isEmpty()
         ? minimumTick
-        : Math.max(minimumTick, gaps.findGapTick(observations.get(), getDecidingGroup()));
+        : Math.max(minimumTick, gaps.findGapTick(observations.get(), getDecidingGroup(deployment)));
   }
 
   GatewayCommand.Activate createRequest(long minimumTick) {
@@ -67,7 +67,7 @@ record ActivationBatch(List<Transition> transitions) {
     return new GatewayCommand.Activate(
         epochs.getLast(),
         epochs.subList(0, epochs.size() - 1),
-        getDecidingGroup().groupId(),
+        getGroups().getFirst().groupId(),
         getGroups().stream().mapToInt(GroupPlan::groupId).toArray(),
         minimumTick);
   }
@@ -76,10 +76,10 @@ record ActivationBatch(List<Transition> transitions) {
    * Returns the epochs that have activated together with the first change, once every group has
    * sealed their go and their activation tick; until then none.
    */
-  List<Epoch> listActivatedEpochs(Observation observation) {
+  List<Epoch> listActivatedEpochs(Deployment deployment, Observation observation) {
     List<Epoch> epochs = List.of();
     for (GroupPlan group : getGroups()) {
-      epochs = listActivatedEpochs(observation, group);
+      epochs = listActivatedEpochs(observation, deployment.getCurrentGroup(group));
       if (epochs.isEmpty()) {
         break;
       }

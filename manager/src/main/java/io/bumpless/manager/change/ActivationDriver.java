@@ -6,6 +6,7 @@ import io.bumpless.manager.LeaderContext;
 import io.bumpless.manager.cluster.Layout;
 import io.bumpless.manager.cluster.Observation;
 import io.bumpless.manager.state.Change;
+import io.bumpless.manager.state.Deployment;
 import io.bumpless.manager.state.LogEntry;
 import io.bumpless.manager.state.Transition;
 import io.bumpless.protocol.Epoch;
@@ -31,13 +32,14 @@ final class ActivationDriver extends ChangeDriver {
       return;
     }
     Observation observation = context.monitor().observe();
-    List<Epoch> epochs = batch.listActivatedEpochs(observation);
+    Deployment deployment = context.getState().getDesired().deployment();
+    List<Epoch> epochs = batch.listActivatedEpochs(deployment, observation);
     if (epochs.isEmpty()) {
       lastBlockedNs = getMonotonicNs();
     } else if (!isFirstNetwork() || isWarm(observation)) {
       List<String> failingNames =
           batch.transitions().stream().anyMatch(this::isWatched)
-              ? new DefectDetector(context.getState().getDesired().deployment(), observation)
+              ? new DefectDetector(deployment, observation)
                   .findNamesFailingBefore(epochs.getLast().activationTick())
               : List.of();
       propose(

@@ -70,7 +70,7 @@ public final class ChangeScheduler {
     for (ActivationBatch batch : batches) {
       GatewayCommand.Activate request =
           batch.createRequest(batch.findMinimumTick(deployment, context.monitor()::observe));
-      for (String gateway : batch.getDecidingGroup().gateways()) {
+      for (String gateway : batch.getDecidingGroup(deployment).gateways()) {
         context.environment().transport().send(gateway, request);
       }
     }

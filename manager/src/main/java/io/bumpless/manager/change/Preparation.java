@@ -128,7 +128,7 @@ public final class Preparation {
     var gaps = new SlowStepGaps(layout.getDesired().deployment(), List.of(transition));
     return gaps.isEmpty()
         ? Optional.empty()
-        : gaps.findCommitObstacle(observation, transition.groups().getFirst());
+        : gaps.findCommitObstacle(observation, getCurrentGroup(transition.groups().getFirst()));
   }
 
   /** Returns what prevents the commit, if anything. */
@@ -205,11 +205,16 @@ public final class Preparation {
     return new StragglerSearch(layout, scope, observation, readiness).findStraggler();
   }
 
-  private Optional<String> findUnmetPrecondition(GroupPlan group) {
+  private Optional<String> findUnmetPrecondition(GroupPlan planned) {
+    GroupPlan group = getCurrentGroup(planned);
     long readyCount = observation.getVoters(group).stream().filter(readiness::hasPlan).count();
     return readyCount >= group.getMajorityCount()
         ? Optional.empty()
-        : Optional.of("no majority of the gateways of group " + group.name() + " has the plan");
+        : Optional.of("no majority of the gateways of group " + planned.name() + " has the plan");
+  }
+
+  private GroupPlan getCurrentGroup(GroupPlan planned) {
+    return layout.getDesired().deployment().getCurrentGroup(planned);
   }
 
   private Optional<String> findUnmetPrecondition(int streamId, List<String> targets) {

@@ -67,6 +67,14 @@ public record Deployment(
     return requireNonNull(components.get(streamId));
   }
 
+  /**
+   * Returns the running group of a transition's {@code planned} one, or that if it is new. Its
+   * members may have changed since the transition was planned.
+   */
+  public GroupPlan getCurrentGroup(GroupPlan planned) {
+    return groups.getOrDefault(planned.groupId(), planned);
+  }
+
   /** Returns the components that are not removed, by ascending stream. */
   public List<DeployedComponent> listRunningComponents() {
     return components.values().stream().filter(component -> !component.isRemoved()).toList();
