@@ -30,6 +30,7 @@ those too, and a drained gateway counts them as its work. And a client that rest
 
 ## Open
 
-- The Python client does not take part, and `safe-to-stop` does not know which gateways a client reaches.
+- The Python client does not take part, and `safe-to-stop` does not know which gateways a client reaches (bug 641). Python's standard library cannot verify the file's signature,
+  and the messages belong to the node protocol. `test_continues_after_its_group_has_moved_to_added_gateways` is expected to fail.
 - Two copies of the authority's directory can each sign another file with the same revision. Nothing detects that.
 - Nothing was measured on many machines.

@@ -9,9 +9,9 @@ from unittest import mock
 
 from bumpless import Listener, SubstationClient, wire
 from bumpless.address import Address
-from bumpless.connection import CYCLE
 from bumpless.connection import CYCLE, Connection
 from bumpless.credential import Credential
+
 RATE_HZ = 20
 DEADLINE_US = 100_000
 CURRENT_TICK = 1_000
@@ -37,6 +37,16 @@ class LocationTest(unittest.TestCase):
 
     def test_counts_no_unreachable_gateway(self) -> None:
         self.check_location_reset(removed_gateway_count=3)
+
+    @unittest.expectedFailure  # Bug 641: the client knows only the gateways of its constructor.
+    def test_continues_after_its_group_has_moved_to_added_gateways(self) -> None:
+        self.enterContext(mock.patch("bumpless.client.Credential"))
+        client = SubstationClient("sub-1", {"gateway-0": ("", 0)}, Path(), Listener(), rate_hz=RATE_HZ, deadline_ms=100)
+        locations = (wire.REPLY, wire.LOCATIONS, 1, [(GROUP_ID, ["added-0"], ["sub-1"])], [])
+
+        client._handle_reply(client._connections["gateway-0", CYCLE], wire.Reader(wire.encode_value(locations)))
+
+        self.assertEqual(client._group_id, GROUP_ID)
 
     def check_location_reset(self, removed_gateway_count: int) -> None:
         self.enterContext(mock.patch("bumpless.client.Credential"))
