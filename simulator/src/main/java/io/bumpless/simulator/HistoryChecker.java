@@ -95,11 +95,7 @@ final class HistoryChecker {
     feed.drainCycles();
     Set<AbsentLink> absentLinks =
         feed.readAbsentLinks(activations.getFirst().status().activationTick());
-    if (selections != null && selections.getMaxGapTicks() > maxGapTicks) {
-      throw new AssertionError(
-          "P2: a selection has made %d ticks absent; maxGapTicks=%d"
-              .formatted(selections.getMaxGapTicks(), maxGapTicks));
-    }
+    checkGapLength();
     SignalHistory signals = new SignalHistory(sentValues, activations);
     signals.checkDeliveries();
     signals.checkFinalValues();
@@ -125,22 +121,7 @@ final class HistoryChecker {
               .forEach(name -> expectedEpochs.put(name, activation.status().epoch()));
         }
         countSlowLinks(components, tick, reference, absentLinks);
-        String reset = resetComponentsByTick.get(tick);
-        if (reset != null) {
-          reference.forEachRun(
-              interpreter ->
-                  interpreter.replaceState(
-                      reset, interpreter.getInstance(reset).createState().runToCompletion()));
-        }
-        reference.forEachRun(
-            interpreter ->
-                interpreter.runTick(
-                    tick,
-                    substation -> getAcceptedPayload(new CycleId(substation, tick)),
-                    (producer, consumer) ->
-                        absentLinks.contains(new AbsentLink(tick, producer, consumer))
-                            || signals.isSealedElsewhere(producer, consumer, tick),
-                    signal -> signals.findSealedPayload(signal, tick)));
+        runTick(reference, tick, absentLinks, signals);
         tickChecks.forEach(check -> check.checkTick(tick, reference));
         for (SubstationSpec substation : substations) {
           CycleId id = new CycleId(substation.name(), tick);
@@ -160,6 +141,34 @@ final class HistoryChecker {
           id,
           "P4: an input was accepted outside the substation's lifetime");
     }
+  }
+
+  private void checkGapLength() {
+    if (selections != null && selections.getMaxGapTicks() > maxGapTicks) {
+      throw new AssertionError(
+          "P2: a selection has made %d ticks absent; maxGapTicks=%d"
+              .formatted(selections.getMaxGapTicks(), maxGapTicks));
+    }
+  }
+
+  private void runTick(
+      ReferenceRun reference, long tick, Set<AbsentLink> absentLinks, SignalHistory signals) {
+    String reset = resetComponentsByTick.get(tick);
+    if (reset != null) {
+      reference.forEachRun(
+          interpreter ->
+              interpreter.replaceState(
+                  reset, interpreter.getInstance(reset).createState().runToCompletion()));
+    }
+    reference.forEachRun(
+        interpreter ->
+            interpreter.runTick(
+                tick,
+                substation -> getAcceptedPayload(new CycleId(substation, tick)),
+                (producer, consumer) ->
+                    absentLinks.contains(new AbsentLink(tick, producer, consumer))
+                        || signals.isSealedElsewhere(producer, consumer, tick),
+                signal -> signals.findSealedPayload(signal, tick)));
   }
 
   private void countSlowLinks(

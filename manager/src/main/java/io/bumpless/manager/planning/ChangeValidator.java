@@ -39,23 +39,22 @@ public final class ChangeValidator {
     int rateHz = deployment.network().timing().rateHz();
     if (deployment.getEpoch().number() > 0 && network.timing().rateHz() != rateHz) {
       errors.add(
-          "rate_hz="
-              + network.timing().rateHz()
-              + " differs from the cluster's rate_hz="
-              + rateHz
-              + ", which is fixed for its life");
+          "rate_hz=%d differs from the cluster's rate_hz=%d, which is fixed for its life"
+              .formatted(network.timing().rateHz(), rateHz));
     }
+    errors.addAll(findWorkerErrors(topology, network));
+    errors.addAll(findMovedSubstations(deployment, network));
+    return errors;
+  }
+
+  private static List<String> findWorkerErrors(Topology topology, Network network) {
+    List<String> errors = new ArrayList<>();
     Set<String> workers = new HashSet<>(topology.getNames(NodeRole.WORKER));
     for (ComponentSpec component : network.components()) {
       if (component.replicas() > workers.size()) {
         errors.add(
-            "component "
-                + component.name()
-                + ": replicas="
-                + component.replicas()
-                + " exceeds the cluster's "
-                + workers.size()
-                + " workers");
+            "component %s: replicas=%d exceeds the cluster's %d workers"
+                .formatted(component.name(), component.replicas(), workers.size()));
       }
       for (String node : component.nodes()) {
         if (!workers.contains(node)) {
@@ -64,18 +63,18 @@ public final class ChangeValidator {
         }
       }
     }
+    return errors;
+  }
+
+  private static List<String> findMovedSubstations(Deployment deployment, Network network) {
+    List<String> errors = new ArrayList<>();
     Map<String, String> groupNames = GroupPlanner.getGroupNames(deployment);
     for (SubstationSpec substation : network.substations()) {
       String running = groupNames.get(substation.name());
       if (running != null && substation.group() != null && !running.equals(substation.group())) {
         errors.add(
-            "substation "
-                + substation.name()
-                + ": moving it from group "
-                + running
-                + " to "
-                + substation.group()
-                + " takes two changes; remove it, then add it");
+            "substation %s: moving it from group %s to %s takes two changes; remove it, then add it"
+                .formatted(substation.name(), running, substation.group()));
       }
     }
     return errors;

@@ -159,57 +159,12 @@ public record Deployment(
       Transition transition, long activationTick, Network newNetwork, RegionMap similar) {
     Epoch epoch = new Epoch(transition.epoch(), activationTick);
     SortedMap<Integer, @Nullable DeployedComponent> newComponents = new TreeMap<>();
-    for (Transition.Edit edit : transition.edits()) {
-      DeployedComponent old =
-          components.getOrDefault(
-              edit.streamId(),
-              new DeployedComponent(
-                  edit.streamId(),
-                  edit.spec(),
-                  edit.profile(),
-                  Hosting.NONE,
-                  epoch.number(),
-                  List.of(),
-                  0,
-                  ComponentTrust.INITIAL));
-      List<Revision> revisions =
-          edit.revision() == null ? old.revisions() : append(old.revisions(), edit.revision());
-      newComponents.put(
-          edit.streamId(),
-          new DeployedComponent(
-              edit.streamId(),
-              edit.spec(),
-              edit.profile(),
-              old.hosting()
-                  .addTargets(
-                      edit.targets().isEmpty() ? old.hosting().targets() : edit.targets(),
-                      edit.spec().replicas())
-                  .withPlannedFinish(
-                      edit.plannedFinishUs() == 0
-                          ? old.hosting().plannedFinishUs()
-                          : edit.plannedFinishUs()),
-              old.creationEpoch(),
-              revisions,
-              old.cutTick(),
-              edit.isRewiredOnly()
-                  ? old.trust().extendFailures(old.revisions().getLast().epoch(), epoch.number())
-                  : old.trust()));
-    }
+    transition
+        .edits()
+        .forEach(edit -> newComponents.put(edit.streamId(), mergeComponent(edit, epoch.number())));
     SortedMap<Integer, @Nullable GroupPlan> newGroups = new TreeMap<>();
     for (GroupPlan edit : transition.groups()) {
-      GroupPlan old =
-          groups.getOrDefault(edit.groupId(), edit.withRevisions(edit.name(), 0, List.of()));
-      GroupRevision planned =
-          edit.revisions().getFirst().mapRates(rates -> rates.resolveTicks(_ -> activationTick));
-      // Most epochs leave a group as it is, and shared lists are compared at once.
-      boolean isRepeated =
-          !old.revisions().isEmpty()
-              && (!transition.editsGroup(edit.groupId())
-                  || planned.hasSameContent(old.revisions().getLast()));
-      GroupRevision revision = (isRepeated ? old.revisions().getLast() : planned).withEpoch(epoch);
-      newGroups.put(
-          edit.groupId(),
-          old.withRevisions(edit.name(), old.cutTick(), append(old.revisions(), revision)));
+      newGroups.put(edit.groupId(), mergeGroup(edit, transition.editsGroup(edit.groupId()), epoch));
     }
     return withholdNewVotes(
         new Deployment(
@@ -218,6 +173,50 @@ public record Deployment(
             IdMap.applyEdits(components, newComponents),
             IdMap.applyEdits(groups, newGroups)),
         similar);
+  }
+
+  private DeployedComponent mergeComponent(Transition.Edit edit, long epoch) {
+    DeployedComponent old =
+        components.getOrDefault(
+            edit.streamId(),
+            new DeployedComponent(
+                edit.streamId(),
+                edit.spec(),
+                edit.profile(),
+                Hosting.NONE,
+                epoch,
+                List.of(),
+                0,
+                ComponentTrust.INITIAL));
+    List<String> targets = edit.targets().isEmpty() ? old.hosting().targets() : edit.targets();
+    long finishUs =
+        edit.plannedFinishUs() == 0 ? old.hosting().plannedFinishUs() : edit.plannedFinishUs();
+    return new DeployedComponent(
+        edit.streamId(),
+        edit.spec(),
+        edit.profile(),
+        old.hosting().addTargets(targets, edit.spec().replicas()).withPlannedFinish(finishUs),
+        old.creationEpoch(),
+        edit.revision() == null ? old.revisions() : append(old.revisions(), edit.revision()),
+        old.cutTick(),
+        edit.isRewiredOnly()
+            ? old.trust().extendFailures(old.revisions().getLast().epoch(), epoch)
+            : old.trust());
+  }
+
+  private GroupPlan mergeGroup(GroupPlan edit, boolean isEdited, Epoch epoch) {
+    GroupPlan old =
+        groups.getOrDefault(edit.groupId(), edit.withRevisions(edit.name(), 0, List.of()));
+    GroupRevision planned =
+        edit.revisions()
+            .getFirst()
+            .mapRates(rates -> rates.resolveTicks(_ -> epoch.activationTick()));
+    // Most epochs leave a group as it is, and shared lists are compared at once.
+    boolean isRepeated =
+        !old.revisions().isEmpty()
+            && (!isEdited || planned.hasSameContent(old.revisions().getLast()));
+    GroupRevision revision = (isRepeated ? old.revisions().getLast() : planned).withEpoch(epoch);
+    return old.withRevisions(edit.name(), old.cutTick(), append(old.revisions(), revision));
   }
 
   Deployment withEpoch(Epoch epoch) {

@@ -6,7 +6,6 @@ import io.bumpless.protocol.trace.TraceSummary.Total;
 import io.bumpless.runtime.trace.TopologyIndex;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
@@ -32,9 +31,6 @@ final class LatenessTracker {
   private static final int EVALUATIONS_UNTIL_SLOW = 3;
   private static final int EVALUATIONS_UNTIL_RECOVERED = 10;
 
-  /** A smaller zone has no meaningful median, so its nodes are compared with all. */
-  private static final int MIN_ZONE_NODES = 3;
-
   /**
    * The mean wait of an event that arrives in steal time. A real-time thread on a contended machine
    * still wakes up early, so the probe alone shows a third of what its messages wait.
@@ -47,7 +43,7 @@ final class LatenessTracker {
   private record Sample(long receivedNs, long oneWayUs, List<TraceSummary> summaries) {}
 
   /** One node's means over the window. {@code workUs} is the time of its tasks in one tick. */
-  private record Means(
+  record Means(
       String node,
       long wakeupUs,
       List<Long> secondWakeupsUs,
@@ -103,40 +99,15 @@ final class LatenessTracker {
         .forEach(
             history -> history.samples.removeIf(sample -> nowNs - sample.receivedNs > WINDOW_NS));
     historiesByNode.values().removeIf(history -> history.samples.isEmpty());
-    Map<String, Means> meansByNode = new HashMap<>();
-    List<Long> wakeupsUs = new ArrayList<>();
-    List<Long> allLinksUs = new ArrayList<>();
-    Map<String, List<Long>> linksUsByZone = new HashMap<>();
-    Map<Integer, List<Long>> durationsNsByTask = new HashMap<>();
-    historiesByNode.forEach(
-        (node, history) -> {
-          Means means = computeMeans(node, history);
-          meansByNode.put(node, means);
-          wakeupsUs.add(means.wakeupUs);
-          allLinksUs.add(means.linkUs);
-          linksUsByZone
-              .computeIfAbsent(topologyIndex.getZone(node), _ -> new ArrayList<>())
-              .add(means.linkUs);
-          means.tasks.forEach(
-              (id, total) ->
-                  durationsNsByTask
-                      .computeIfAbsent(id, _ -> new ArrayList<>())
-                      .add(getMeanNs(total)));
-        });
-    Collections.sort(wakeupsUs);
-    Collections.sort(allLinksUs);
-    linksUsByZone.values().forEach(Collections::sort);
-    linksUsByZone.values().removeIf(zoneLinksUs -> zoneLinksUs.size() < MIN_ZONE_NODES);
-    durationsNsByTask.values().forEach(Collections::sort);
+    List<Means> allMeans = new ArrayList<>();
+    historiesByNode.forEach((node, history) -> allMeans.add(computeMeans(node, history)));
+    Baseline baseline = new Baseline(allMeans, topologyIndex);
     List<NodeLateness> evaluated = new ArrayList<>();
     Map<String, NodeDelay> newDelays = new HashMap<>();
-    for (Means means : meansByNode.values()) {
-      long wakeupUs = getExcessUs(means.wakeupUs, wakeupsUs);
-      long taskUs = computeTaskExcessUs(means, durationsNsByTask);
-      long linkUs =
-          getExcessUs(
-              means.linkUs,
-              linksUsByZone.getOrDefault(topologyIndex.getZone(means.node), allLinksUs));
+    for (Means means : allMeans) {
+      long wakeupUs = baseline.computeWakeupExcessUs(means);
+      long taskUs = baseline.computeTaskExcessUs(means);
+      long linkUs = baseline.computeLinkExcessUs(means);
       boolean isSlow = updateState(means.node, wakeupUs + taskUs + linkUs, deadlineUs);
       evaluated.add(new NodeLateness(means.node, wakeupUs, taskUs, linkUs, isSlow));
       if (means.secondWakeupsUs.size() >= MIN_SUMMARY_COUNT) {
@@ -193,23 +164,6 @@ final class LatenessTracker {
         tasks);
   }
 
-  /**
-   * Returns the time that the node's tasks would save at its peers' speed. The median ratio ignores
-   * single stalls.
-   */
-  private static long computeTaskExcessUs(Means means, Map<Integer, List<Long>> durationsNsByTask) {
-    List<Double> speeds = new ArrayList<>();
-    means.tasks.forEach(
-        (id, total) -> {
-          List<Long> durationsNs = durationsNsByTask.getOrDefault(id, List.of());
-          if (durationsNs.size() > 1) {
-            speeds.add((getMedian(durationsNs) + 1.0) / (getMeanNs(total) + 1));
-          }
-        });
-    speeds.sort(Comparator.reverseOrder());
-    return speeds.isEmpty() ? 0 : Math.round(Math.max(0, 1 - getMedian(speeds)) * means.workUs);
-  }
-
   private static double computeMean(List<Long> values) {
     return values.stream().mapToLong(Long::longValue).average().orElse(0);
   }
@@ -219,10 +173,6 @@ final class LatenessTracker {
     double sumOfSquares =
         samplesUs.stream().mapToDouble(sampleUs -> Math.pow(sampleUs - meanUs, 2)).sum();
     return Math.round(Math.sqrt(sumOfSquares / (samplesUs.size() - 1) / samplesUs.size()));
-  }
-
-  private static long getMeanNs(Total total) {
-    return 1000 * total.sumUs() / Math.max(1, total.count());
   }
 
   private boolean updateState(String node, long latenessUs, long deadlineUs) {
@@ -240,14 +190,5 @@ final class LatenessTracker {
       history.contraryCount = 0;
     }
     return history.isSlow;
-  }
-
-  private static long getExcessUs(long valueUs, List<Long> sortedUs) {
-    return Math.max(0, valueUs - getMedian(sortedUs));
-  }
-
-  /** Of two values, it returns the first. */
-  private static <T> T getMedian(List<T> sorted) {
-    return sorted.get((sorted.size() - 1) / 2);
   }
 }
