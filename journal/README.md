@@ -487,3 +487,4 @@ rig scenarios that are not in this repository, and "the checker" is a verifier o
 - [Bug 581: a quorum was lowered while the other replicas were starting](bug-581-quorum-lowered-while-replicas-start.md)
 - [Bug 640: the first ticks wait for a lost site](lost-site.md#measurements)
 - [Bug 641: the Python client learns of no new gateway](cluster-file-distribution.md)
+- [Bug 642: a slow copy of a state is repeated](recovery-time.md)

@@ -55,6 +55,7 @@ Cuts now pass while a large state is being copied, which had two consequences.
 
 - A destination would have copied each new cut from its peers, and never finished. It now writes the state that it has received, and deltas on that, so a move sends the state once instead of twice.
 - A cut deletes inputs that a destination with a full buffer still needs. Workers now report the first tick that a loading replica lacks, and a cut stays before it for at most the former interval.
-  That does not help once a producer has dropped its outputs, as it did before: with 6.4 MB/s of them and a link of 600 Mbit/s, a copy took 47 s and was then repeated. Asking the producer for a replay first would cure it.
+  That does not help once a producer has dropped its outputs, as it did before: with 6.4 MB/s of them and a link of 600 Mbit/s, a copy took 47 s and was then repeated. Asking the producer for a replay first would cure it (bug 642).
+  `LongCopyTest` has it as an expected failure, with 20 MiB of outputs a second and a copy of 10 s. The second copy was too slow as well, and the replica was still missing after 30 s. With 5 MiB a second and 20 s, one copy sufficed.
 
 A move of 2 GiB on one machine was applied after 6.2 and 6.7 s. The transfer took 5.1 to 5.9 s, against at least 3.4 s for loading the same state from the local disk, which the first touch of its memory bounds.
