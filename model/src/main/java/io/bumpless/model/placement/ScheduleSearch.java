@@ -55,6 +55,9 @@ final class ScheduleSearch {
    */
   private static final List<Integer> AMPLE_SPARE_PERCENTS = List.of(38, 25);
 
+  /** An even width replaces one that is narrower by up to this share. */
+  private static final int MAX_ROUNDING_PERCENT = 10;
+
   /** A schedule that takes more of its window is worth spare workers, or further moves. */
   private static final int TARGET_PERCENT = 85;
 
@@ -224,7 +227,7 @@ final class ScheduleSearch {
   private Optional<Candidate> searchNarrowWidths(int maxWidth, double loadShare) {
     return AMPLE_SPARE_PERCENTS.stream()
         .map(sparePercent -> shareWidth(maxWidth, sparePercent, loadShare))
-        .flatMap(width -> Stream.of(width, roundToGroups(width)))
+        .flatMap(this::listNearbyWidths)
         .map(this::limitWidth)
         .distinct()
         .sorted()
@@ -235,10 +238,17 @@ final class ScheduleSearch {
         .findFirst();
   }
 
-  /** Returns the nearest width that equal groups share evenly. */
-  private long roundToGroups(long width) {
-    long groupCount = graph.vertices.stream().map(vertex -> vertex.group).distinct().count();
-    return width < groupCount ? width : (width + groupCount / 2) / groupCount * groupCount;
+  /**
+   * Returns the nearest width that equal groups share evenly, and {@code width} if that saves
+   * enough spares. A group with one list fewer than the others would set the margin of all.
+   */
+  private Stream<Long> listNearbyWidths(long width) {
+    long groupCount = Math.max(1, graph.countGroups());
+    long evenWidth =
+        width < groupCount ? width : (width + groupCount / 2) / groupCount * groupCount;
+    return evenWidth >= width && evenWidth <= width + width * MAX_ROUNDING_PERCENT / 100
+        ? Stream.of(evenWidth)
+        : Stream.of(width, evenWidth);
   }
 
   /** Returns {@code loadShare} of the host lists that are no spares. */

@@ -100,6 +100,14 @@ final class TaskGraph {
     usualStepUs = Math.max(CostModel.SLICE_US, costsUs[(costsUs.length - 1) * 9 / 10]);
   }
 
+  long countGroups() {
+    return vertices.stream()
+        .map(vertex -> vertex.group)
+        .filter(group -> !group.isEmpty())
+        .distinct()
+        .count();
+  }
+
   long getCriticalPathUs() {
     return sources.stream().mapToLong(source -> source.tailUs).max().orElse(0);
   }

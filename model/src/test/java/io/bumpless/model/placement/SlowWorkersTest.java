@@ -69,15 +69,7 @@ class SlowWorkersTest {
 
   @Test
   void componentThatReadsManyRegionsGetsWorkersOfItsOwn() {
-    Mode grid = createGrid(20, 500);
-    String[] estimators =
-        IntStream.range(0, 20).mapToObj(index -> "r" + index + "-stage2-0").toArray(String[]::new);
-    List<Mode.Task> tasks = new ArrayList<>(grid.tasks());
-    tasks.add(createTask(createComponent("hub", 500, 3, estimators)));
-
-    Placement.Result placed =
-        Placement.planInitialNetwork(
-            createTopology(480, 5_000), new Mode(grid.timing(), grid.substations(), tasks));
+    Placement.Result placed = placeConnectedGrid(480);
 
     assertThat(placed.isAdmitted()).isTrue();
     List<String> hubHosts = requireNonNull(placed.mode().indexTasks().get("hub")).hosts();
@@ -85,6 +77,24 @@ class SlowWorkersTest {
         .filteredOn(task -> !Collections.disjoint(task.hosts(), hubHosts))
         .extracting(Mode.Task::name)
         .containsExactly("hub");
+  }
+
+  @Test
+  void connectedAreasGetEqualSharesOfTheWorkers() {
+    // The intended share of spares leaves 97 host lists for the 20 areas.
+    Placement.Result placed = placeConnectedGrid(468);
+
+    assertThat(placed.mode().tasks().stream().map(Mode.Task::hosts).distinct()).hasSize(20 * 5 + 1);
+  }
+
+  private static Placement.Result placeConnectedGrid(int workerCount) {
+    Mode grid = createGrid(20, 500);
+    String[] estimators =
+        IntStream.range(0, 20).mapToObj(index -> "r" + index + "-stage2-0").toArray(String[]::new);
+    List<Mode.Task> tasks = new ArrayList<>(grid.tasks());
+    tasks.add(createTask(createComponent("hub", 500, 3, estimators)));
+    return Placement.planInitialNetwork(
+        createTopology(workerCount, 5_000), new Mode(grid.timing(), grid.substations(), tasks));
   }
 
   @Test
