@@ -81,8 +81,12 @@ final class FaultFixture {
   }
 
   void revertLastChange() {
-    RevertRequest request =
-        new RevertRequest("revert", activations.getLast().status().id(), false, "");
+    revertLastChange(false);
+  }
+
+  void revertLastChange(boolean resetsState) {
+    String revertedId = activations.getLast().status().id();
+    RevertRequest request = new RevertRequest("revert-" + revertedId, revertedId, resetsState, "");
     addActivation(
         activations.get(activations.size() - 2).network(),
         testbed.awaitChange(service -> service.revertChange("operator", request)));

@@ -16,9 +16,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A subscriber gets each voted output once and in order, or is told that it has lost it. */
 class SubscriptionTest {
@@ -140,6 +143,23 @@ class SubscriptionTest {
         .isGreaterThan(fixture.testbed.getCurrentTick() - 3);
   }
 
+  /** A reset gives the name another stream, at a tick that the gateways learn only afterwards. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 7})
+  void deliversOrReportsEachOutputAroundAStateReset(int periodTicks) {
+    fixture.applyNetwork(createMonitoredNetwork("1", periodTicks));
+    SimulatedSubscriber subscriber = subscribe(Duration.ZERO, "monitor");
+    fixture.runSeconds(1);
+
+    for (int index = 0; index < 3; index++) {
+      fixture.applyNetwork(createMonitoredNetwork("2", periodTicks));
+      fixture.revertLastChange(/* resetsState= */ true);
+      fixture.runSeconds(2);
+    }
+
+    checkCoverage(subscriber, "monitor", periodTicks);
+  }
+
   @Test
   void thinsOutALargeOutputAndNotTheOthers() {
     var large = Probes.createDefinition("large", "1", "a", 2000, Map.of("output_bytes", "1048576"));
@@ -166,25 +186,42 @@ class SubscriptionTest {
         Probes.createProbe("a-relay", version, "filter", workerIndexes));
   }
 
+  private static Network createMonitoredNetwork(String version, int periodTicks) {
+    var monitor =
+        Probes.createDefinition("monitor", version, "a", 200, Map.of())
+            .withRate(new StepRate(periodTicks, 0, periodTicks));
+    return Probes.createNetwork(
+        new ComponentSpec(monitor, 3, List.of()), Probes.createProbe("a-relay", 1, "a"));
+  }
+
   private static List<Output> listOutputs(SimulatedSubscriber subscriber, String component) {
     return subscriber.listEvents(Output.class).stream()
         .filter(output -> output.component().equals(component))
         .toList();
   }
 
-  /** Checks that outputs and losses cover each tick until now exactly once. */
   private void checkCoverage(SimulatedSubscriber subscriber, String component) {
+    checkCoverage(subscriber, component, 1);
+  }
+
+  /** Checks that outputs and losses cover each step until now exactly once. */
+  private void checkCoverage(SimulatedSubscriber subscriber, String component, int periodTicks) {
+    LongPredicate isStep = tick -> tick % periodTicks == 0;
     List<Long> ticks = new ArrayList<>();
     for (SubscriptionEvent event : subscriber.listEvents(SubscriptionEvent.class)) {
       if (event instanceof Output output && output.component().equals(component)) {
         ticks.add(output.tick());
       } else if (event instanceof Loss loss && loss.component().equals(component)) {
-        LongStream.range(loss.firstTick(), loss.endTick()).forEach(ticks::add);
+        LongStream.range(loss.firstTick(), loss.endTick()).filter(isStep).forEach(ticks::add);
       }
     }
-    assertThat(ticks.getLast()).isGreaterThan(fixture.testbed.getCurrentTick() - 3);
+    assertThat(ticks.getLast()).isGreaterThan(fixture.testbed.getCurrentTick() - 2 - periodTicks);
     assertThat(ticks)
-        .isEqualTo(LongStream.rangeClosed(ticks.getFirst(), ticks.getLast()).boxed().toList());
+        .isEqualTo(
+            LongStream.rangeClosed(ticks.getFirst(), ticks.getLast())
+                .filter(isStep)
+                .boxed()
+                .toList());
   }
 
   private void checkCommands(SimulatedSubscriber subscriber) {
