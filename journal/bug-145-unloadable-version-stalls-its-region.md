@@ -20,6 +20,9 @@ Stepping those ticks with the successor was rejected: its inputs can differ, and
 The check therefore precedes the commit, and rolls the change back unless it has `--allow-input-loss`. The first version missed the case in its own test, because replicas reported the successor as prepared while the old code was still loading; they now wait for that result. It asks for a quorum of failed hosts and not for all, because the commit does not wait for the last one.
 An export and import instead of the option was rejected: an export needs running replicas. Before a component's first cut, the replacement is a deletion of state, which `apply` has always asked about.
 
+**A held change bypassed the check (bug 620).** A model that reviewed the code found that the check ran only before the hold. If the old code became unloadable after that, as it can in an upgrade, an operator's `commit` lost the inputs
+without consent. The loss is now a reason why a held change is not ready. It is not rolled back, because the operator is about to decide anyway, and can still remove the cause.
+
 **Cost.** A library that reads a system property this way gets the default, where its step would have failed.
 
 **Tests.** `AdmittedCodeTest`, and in `FailingComponentTest`, `reportsUnloadableCodeAndResumesAfterAChange` and `successorOfUnloadableCodeKeepsTheDeliveredTicks`.

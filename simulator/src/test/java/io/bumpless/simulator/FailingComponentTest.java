@@ -349,6 +349,38 @@ class FailingComponentTest {
         });
   }
 
+  /** Bug 620. */
+  @Test
+  void refusesTheCommitOfAHeldSuccessorOnceItsPredecessorIsUnloadable() throws IOException {
+    fixture.applyNetwork(createNetwork(1, 0));
+    fixture.waitForNextCut();
+    var request =
+        new ChangeRequest(
+            "held", createNetwork(2, Long.MAX_VALUE, uploadRebuiltJar()), null, true, "");
+    fixture.callLeader(service -> service.submitChange("operator", request));
+    fixture.waitUntil(() -> fetchChange("held").state() == ChangeState.HELD, "the change is held");
+
+    restartWorkersWithoutJar();
+    denyJarPermanently();
+    fixture.waitUntil(
+        () -> listProblemKinds(fixture).contains(Problem.Kind.LOAD_FAILED), "the load fails");
+    fixture.simulation.runFor(Duration.ofSeconds(5));
+
+    fixture.cluster.callManagers(
+        service -> {
+          var _ = service.commitChange("operator", "held");
+        });
+    fixture.simulation.runFor(Duration.ofSeconds(20));
+
+    ChangeStatus change = fetchChange("held");
+    assertThat(change.state()).isEqualTo(ChangeState.HELD);
+    assertThat(change.reason()).contains(SavedStateFixture.COMPONENT, "--allow-input-loss");
+  }
+
+  private ChangeStatus fetchChange(String id) {
+    return fixture.callLeader(service -> service.awaitChange(id, null, 0));
+  }
+
   private void checkSuccessorKeepsTheDeliveredTicks(Runnable beforeChange) throws IOException {
     fixture.applyNetwork(createNetwork(1, 0));
     fixture.waitForNextCut();

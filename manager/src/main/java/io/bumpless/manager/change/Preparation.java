@@ -4,6 +4,7 @@ import io.bumpless.manager.cluster.Layout;
 import io.bumpless.manager.cluster.Observation;
 import io.bumpless.manager.cluster.RehearsalScope;
 import io.bumpless.manager.cluster.SavedStateLayout;
+import io.bumpless.manager.state.Change;
 import io.bumpless.manager.state.DeployedComponent;
 import io.bumpless.manager.state.Hosting;
 import io.bumpless.manager.state.Transition;
@@ -98,10 +99,14 @@ public final class Preparation {
   }
 
   /**
-   * Returns why the commit would lose accepted inputs: a successor takes over the state of a
-   * version that cannot be loaded to replay them. A prepared replica has tried that load again.
+   * Returns why the commit of {@code change} would lose accepted inputs without consent: a
+   * successor takes over the state of a version that cannot be loaded to replay them. A prepared
+   * replica has tried that load again.
    */
-  Optional<String> findInputLoss() {
+  public Optional<String> findInputLoss(Change change) {
+    if (change.request() != null && change.request().allowsInputLoss()) {
+      return Optional.empty();
+    }
     return findFirst(
         transition.edits(),
         edit -> {

@@ -148,9 +148,8 @@ final class PreparationDriver extends ChangeDriver {
 
   private void commitOrHold(
       Transition transition, Preparation preparation, @Nullable Straggler straggler) {
-    Optional<String> inputLoss = preparation.findInputLoss();
-    if (inputLoss.isPresent()
-        && (change.request() == null || !change.request().allowsInputLoss())) {
+    Optional<String> inputLoss = preparation.findInputLoss(change);
+    if (inputLoss.isPresent()) {
       abort(inputLoss.get());
       return;
     }

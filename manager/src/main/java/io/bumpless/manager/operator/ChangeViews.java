@@ -58,7 +58,7 @@ final class ChangeViews {
     Preparation preparation = new Preparation(layout, scope, context.monitor().observe());
     Optional<String> waitReason =
         isHeld
-            ? preparation.findUnmetPrecondition()
+            ? preparation.findUnmetPrecondition().or(() -> preparation.findInputLoss(change))
             : preparation
                 .findUnmetPrecondition()
                 .or(() -> preparation.findStraggler().map(Straggler::reason))
