@@ -133,7 +133,7 @@ public final class Preparation {
     var gaps = new SlowStepGaps(layout.getDesired().deployment(), List.of(transition));
     return gaps.isEmpty()
         ? Optional.empty()
-        : gaps.findCommitObstacle(observation, getCurrentGroup(transition.groups().getFirst()));
+        : gaps.findCommitDelay(observation, getCurrentGroup(transition.groups().getFirst()));
   }
 
   /** Returns what prevents the commit, if anything. */

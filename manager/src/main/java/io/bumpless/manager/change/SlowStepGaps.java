@@ -52,7 +52,7 @@ final class SlowStepGaps {
   }
 
   /** Returns why a commit now would have to wait for long, if it would. */
-  Optional<String> findCommitObstacle(Observation observation, GroupPlan group) {
+  Optional<String> findCommitDelay(Observation observation, GroupPlan group) {
     long gapTick = findGapTick(observation, group);
     return gapTick
             > findReachableTick(observation, group) + timing.countTicks(MAX_COMMITTED_WAIT_US)

@@ -41,13 +41,13 @@ final class ScenarioRun {
 
   private final Scenario scenario;
   private final RunOptions options;
-  private final NodeMonitor nodes;
+  private final ProcessMonitor nodes;
   private final SubstationClients substations;
   private final CycleRecorder recorder;
   private final BackgroundTasks tasks;
   private final Consumer<String> progress;
   private final FeedRoster roster;
-  private final ChangeDriver changes;
+  private final ScriptedOperator changes;
   private final FaultDriver faults;
   private final EventScheduler events;
 
@@ -63,13 +63,13 @@ final class ScenarioRun {
       Scenario scenario, RunOptions options, Resources resources, Consumer<String> progress) {
     this.scenario = scenario;
     this.options = options;
-    this.nodes = new NodeMonitor(resources.cluster.getLocalNodes());
+    this.nodes = new ProcessMonitor(resources.cluster.getLocalNodes());
     this.substations = resources.substations;
     this.recorder = resources.recorder;
     this.tasks = resources.tasks;
     this.progress = progress;
     this.roster = new FeedRoster(options.selectSubstations(scenario)::contains);
-    this.changes = new ChangeDriver(resources.operator, roster, tasks, this::handleTransition);
+    this.changes = new ScriptedOperator(resources.operator, roster, tasks, this::handleTransition);
     this.faults =
         new FaultDriver(
             scenario,

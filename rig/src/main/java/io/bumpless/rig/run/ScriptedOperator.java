@@ -21,7 +21,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Plays the operator: submits changes in order, follows each one, and records what it sees. */
-final class ChangeDriver {
+final class ScriptedOperator {
   private final OperatorClient operator;
   private final FeedRoster roster;
   private final BackgroundTasks tasks;
@@ -29,7 +29,7 @@ final class ChangeDriver {
   private final Map<String, ChangeRecord> records = new LinkedHashMap<>();
   private final Set<String> answeredIds = new HashSet<>();
 
-  ChangeDriver(
+  ScriptedOperator(
       OperatorClient operator,
       FeedRoster roster,
       BackgroundTasks tasks,

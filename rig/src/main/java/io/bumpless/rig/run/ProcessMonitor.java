@@ -10,11 +10,11 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** Observes the resource usage and the exits of the nodes that the rig has started. Thread-safe. */
-final class NodeMonitor {
+final class ProcessMonitor {
   private final Map<String, LocalNode> nodes;
   private final Map<String, Duration> measuredCpuTimes = new ConcurrentHashMap<>();
 
-  NodeMonitor(Map<String, LocalNode> nodes) {
+  ProcessMonitor(Map<String, LocalNode> nodes) {
     this.nodes = nodes;
   }
 
