@@ -9,6 +9,8 @@ import io.bumpless.sdk.Component;
 import io.bumpless.sdk.ComponentType;
 import io.bumpless.sdk.Setup;
 import io.bumpless.sdk.Table;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ComponentHarnessTest {
@@ -56,6 +58,27 @@ class ComponentHarnessTest {
       assertThat(harness.step((byte[]) null)).isNull();
       harness.assertRehearsalPasses();
       assertThatThrownBy(() -> harness.step(new byte[3])).hasMessageContaining("IndexOutOfBounds");
+    }
+  }
+
+  @Test
+  void stepsASlowComponentOnlyAtItsPhase() {
+    try (ComponentHarness harness =
+        new ComponentHarness(TestDefinition.ofBuiltIn("probe").setPeriod(3, 1))) {
+      List<Boolean> hasStepped =
+          IntStream.range(0, 5).mapToObj(_ -> harness.step(new byte[1]) != null).toList();
+
+      assertThat(hasStepped).containsExactly(false, true, false, false, true);
+    }
+    assertThatThrownBy(() -> TestDefinition.ofBuiltIn("probe").setPeriod(3, 3))
+        .hasMessageContaining("phaseTicks=3");
+  }
+
+  @Test
+  void stepsWithoutInputsIfTheDefinitionAsksForThat() {
+    try (ComponentHarness harness =
+        new ComponentHarness(TestDefinition.ofBuiltIn("probe").setStepWhenAbsent(true))) {
+      assertThat(harness.step((byte[]) null)).isNotNull();
     }
   }
 
