@@ -10,7 +10,9 @@ import java.util.List;
  * the baseline compiler serves about as well. journal/optimized-code.md has the measurements.
  */
 final class CompilerOptions {
-  static final List<String> BASELINE_ONLY = List.of("-XX:TieredStopAtLevel=1");
+  /** More inlining doubles the baseline compiler's time, and pays only if its code is final. */
+  static final List<String> BASELINE_ONLY =
+      List.of("-XX:TieredStopAtLevel=1", "-XX:C1MaxInlineSize=70", "-XX:C1InlineStackLimit=20");
 
   /**
    * With the default limits on inlining, the optimizing compiler needs many times the CPU time, and
@@ -18,6 +20,14 @@ final class CompilerOptions {
    */
   private static final List<String> INLINING_LIMITS =
       List.of("-XX:InlineSmallCode=700", "-XX:FreqInlineSize=120", "-XX:MaxInlineLevel=9");
+
+  /**
+   * A method with a trained profile is optimized at its first notification. With the scaled
+   * thresholds of workers and gateways, that follows 4,096 calls instead of 256, so a start
+   * optimizes little but the cycle path. See journal/start-up-time.md.
+   */
+  private static final List<String> DELAYED_NOTIFICATIONS =
+      List.of("-XX:Tier2InvokeNotifyFreqLog=15", "-XX:Tier2BackedgeNotifyFreqLog=18");
 
   /** The optimizing compiler gives up on a method that needs more nodes than its limit. */
   private static final int EXCLUDING_NODE_LIMIT = 1;
@@ -89,6 +99,9 @@ final class CompilerOptions {
   static List<String> listTieredOptions(NodeRole role) {
     Selection selection = role == NodeRole.MANAGER ? MANAGER : CYCLE_PATH;
     List<String> options = new ArrayList<>(INLINING_LIMITS);
+    if (role != NodeRole.MANAGER) {
+      options.addAll(DELAYED_NOTIFICATIONS);
+    }
     options.add("-XX:CompileCommand=quiet");
     // The last command that matches a method applies.
     for (String prefix : selection.baselinePrefixes()) {

@@ -103,7 +103,6 @@ public final class NodeJvm {
       options.add(isLargeGateway ? "-Xmn168m" : "-Xmn42m");
       // Code that runs once per tick or per change would otherwise stay interpreted for long.
       options.add("-XX:CompileThresholdScaling=0.2");
-      options.addAll(List.of("-XX:C1MaxInlineSize=70", "-XX:C1InlineStackLimit=20"));
 
       // The first touch of a page would otherwise happen during a collection.
       options.add("-XX:+AlwaysPreTouch");
