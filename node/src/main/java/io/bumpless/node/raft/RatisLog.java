@@ -3,7 +3,6 @@ package io.bumpless.node.raft;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.manager.ReplicatedLog;
-import io.bumpless.manager.state.LogLineage;
 import io.bumpless.model.NodeRole;
 import io.bumpless.node.raft.RunningServer.Leadership;
 import io.bumpless.protocol.LogMarkers;
@@ -19,7 +18,6 @@ import io.bumpless.runtime.Environment;
 import io.bumpless.runtime.Scheduler;
 import io.bumpless.runtime.cluster.Cluster;
 import io.bumpless.runtime.cluster.Member;
-import io.bumpless.runtime.host.DataDirectoryOwner;
 import io.bumpless.runtime.security.Credential;
 import java.io.Closeable;
 import java.io.IOException;
@@ -28,26 +26,21 @@ import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The managers' log on Apache Ratis. A start has three phases: read the disk, run a {@link
- * RaftVoterRecovery}, and start Ratis on its result. Confined to the event loop, except for
- * closing.
+ * The managers' log on Apache Ratis. Ratis starts on the result of a {@link RaftStartup}. Confined
+ * to the event loop, except for closing.
  */
 public final class RatisLog implements ReplicatedLog, Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(RatisLog.class);
   private static final long POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long VERIFICATION_INTERVAL_NS = TimeUnit.SECONDS.toNanos(10);
-
-  private static final long CONFLICT_RETRY_NS = TimeUnit.SECONDS.toNanos(3);
 
   private final Environment environment;
   private final Executor eventLoop;
@@ -59,19 +52,13 @@ public final class RatisLog implements ReplicatedLog, Closeable {
   private final RaftStateServer raftStateServer;
   private final LeadershipTransfer transfer;
   private final ManagerLinks links;
+  private final RaftStartup startup;
   private @Nullable StateMachine stateMachine;
   private @Nullable RaftSource source;
-  private @Nullable RaftVoterRecovery recovery;
   private volatile @Nullable RunningServer server;
   private volatile boolean isClosed;
   private X509Certificate connectedCertificate;
   private int checkedRevocationCount;
-
-  /** Why nobody can vouch for the disk now, or null. */
-  private @Nullable String diskDefect = "it is still reading its log";
-
-  /** The markers of the log on disk, which Ratis may not have applied yet. */
-  private LogMarkers storedMarkers = LogMarkers.EMPTY;
 
   private Leadership reportedLeadership = new Leadership(null, 0);
 
@@ -98,25 +85,20 @@ public final class RatisLog implements ReplicatedLog, Closeable {
             peerResolver::resolvePeer,
             name -> reconnectPeers(List.of(this.cluster.getMember(name))));
     links = new ManagerLinks(environment.transport(), prober, getPeerNames());
+    startup =
+        new RaftStartup(
+            environment,
+            directory,
+            getPeerNames(),
+            () -> !this.cluster.authorityFingerprint().isEmpty(),
+            recovered -> source = recovered,
+            this::scheduleServerStart);
   }
 
   @Override
   public void start(StateMachine stateMachine) {
     this.stateMachine = stateMachine;
-    environment
-        .scheduler()
-        .submit(
-            Scheduler.Executor.CONTROL,
-            () -> {
-              RaftDirectory.Content content = directory.readContent();
-              if (content.corruption() == null) {
-                stateMachine.checkStoredLog(
-                    content.raftState().getSnapshotState(), content.raftState().decodeEntries());
-              }
-              return content;
-            },
-            content ->
-                readLineage(content.raftState(), lineage -> startRecovery(content, lineage)));
+    startup.readDisk(stateMachine);
     environment.scheduler().scheduleRepeating(POLL_INTERVAL_NS, this::runPeriodicTasks);
     environment
         .scheduler()
@@ -143,14 +125,12 @@ public final class RatisLog implements ReplicatedLog, Closeable {
 
   @Override
   public List<String> listAwaitedPeers() {
-    return recovery == null ? List.of() : recovery.listSilentPeers();
+    return startup.findRecovery().map(RaftVoterRecovery::listSilentPeers).orElse(List.of());
   }
 
   @Override
   public Optional<String> trustDisk() {
-    return diskDefect != null || recovery == null
-        ? Optional.ofNullable(diskDefect)
-        : recovery.trustLocalLog();
+    return startup.trustDisk();
   }
 
   @Override
@@ -198,10 +178,9 @@ public final class RatisLog implements ReplicatedLog, Closeable {
       case QueryReachability query -> transfer.handleQuery(sender, query);
       case Reachability reply -> transfer.handleReply(sender, reply);
       case Position position ->
-          Optional.ofNullable(recovery)
-              .ifPresent(active -> active.handlePosition(sender, position));
+          startup.findRecovery().ifPresent(active -> active.handlePosition(sender, position));
       case RaftStateChunk chunk ->
-          Optional.ofNullable(recovery).ifPresent(active -> active.handleChunk(sender, chunk));
+          startup.findRecovery().ifPresent(active -> active.handleChunk(sender, chunk));
     }
   }
 
@@ -217,6 +196,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
 
   private void handleRecover(String sender, Recover request, Position position) {
     RunningServer running = server;
+    RaftVoterRecovery recovery = startup.findRecovery().orElse(null);
     if (recovery != null) {
       position = position.withTerm(recovery.raiseTerm(request.minimumTerm()));
     } else if (running != null && position.term() < request.minimumTerm()) {
@@ -227,7 +207,8 @@ public final class RatisLog implements ReplicatedLog, Closeable {
               () -> running.raiseTerm(sender, request.minimumTerm()),
               () -> {});
     }
-    LogMarkers markers = storedMarkers.selectNewer(requireNonNull(stateMachine).getMarkers());
+    LogMarkers markers =
+        startup.getStoredMarkers().selectNewer(requireNonNull(stateMachine).getMarkers());
     environment.transport().send(sender, position.withMarkers(markers));
   }
 
@@ -247,135 +228,14 @@ public final class RatisLog implements ReplicatedLog, Closeable {
         .execute(Scheduler.Executor.LOG, () -> running.transferLeadership(successor), () -> {});
   }
 
-  /** Reads nothing in a cluster whose data directories have always named their authority. */
-  private void readLineage(RaftState raftState, Consumer<LogLineage> onLineage) {
-    if (cluster.authorityFingerprint().isEmpty()) {
-      StateMachine reader = requireNonNull(stateMachine);
-      environment
-          .scheduler()
-          .submit(
-              Scheduler.Executor.CONTROL,
-              () -> LineageCheck.readLineage(reader, raftState),
-              onLineage);
-    } else {
-      onLineage.accept(LogLineage.EMPTY);
-    }
-  }
-
-  private void startRecovery(RaftDirectory.Content content, LogLineage lineage) {
-    List<String> peers = getPeerNames();
-    diskDefect = null;
-    if (content.isLastEntryTorn()) {
-      LOG.warn("discarding the last entry in {}, whose write was interrupted", directory.getRoot());
-    } else if (content.corruption() != null) {
-      String problem = directory.getRoot() + " is corrupt: " + content.corruption();
-      if (peers.isEmpty()) {
-        throw new IllegalStateException(
-            problem + ". No other manager has a copy; restore a backup", content.corruption());
-      }
-      LOG.warn("{}; repairing it from peers", problem);
-      diskDefect = problem;
-    }
-    LOG.info("waiting for the Raft positions of {} before voting", peers);
-    source = RaftSource.ofRaftState(content.raftState());
-    storedMarkers = lineage.identity();
-    queryPeers(content, lineage, content.raftState().term());
-  }
-
-  private void queryPeers(RaftDirectory.Content content, LogLineage lineage, long minimumTerm) {
-    recovery =
-        new RaftVoterRecovery(
-            environment,
-            getPeerNames(),
-            content.raftState(),
-            result -> verifyLineage(content, lineage, result));
-    recovery.raiseTerm(minimumTerm);
-    recovery.sendRequests();
-  }
-
-  private void verifyLineage(
-      RaftDirectory.Content content, LogLineage local, RaftVoterRecovery.Result result) {
-    Map<String, LogMarkers> peerMarkers = requireNonNull(recovery).getPeerMarkers();
-    boolean isLocalLogBlank =
-        content.raftState().getLogEnd().getIndex() >= 0
-            && local.identity().equals(LogMarkers.EMPTY);
-    int blankLogCount = recovery.countBlankLogs() + (isLocalLogBlank ? 1 : 0);
-    recovery = null;
-    source = RaftSource.ofRaftState(content.raftState().withTerm(result.term()));
-    Consumer<LogLineage> verify =
-        mostRecent -> {
-          var check =
-              new LineageCheck(
-                  mostRecent,
-                  result.peerRaftState() == null,
-                  local.identity(),
-                  peerMarkers,
-                  blankLogCount,
-                  getPeerNames().size() + 1);
-          if (!cluster.authorityFingerprint().isEmpty() || !check.hasConflict()) {
-            storedMarkers = mostRecent.identity();
-            requireNonNull(stateMachine)
-                .runWhenLogIsWritable(() -> finishRecovery(content, result));
-          } else if (check.isLocalLogForeign()) {
-            DataDirectoryOwner.refuseDirectory(
-                environment,
-                requireNonNull(directory.getRoot().getParent()),
-                "its changes differ from those of most managers");
-          } else {
-            LOG.error(
-                "not voting, because the managers' logs are from different clusters. Give the manager with"
-                    + " another cluster's data its own directory or an empty one. If the log with the only"
-                    + " changes is this cluster's, empty the others' directories. The times of their last"
-                    + " entries, in unix_us, are {} here, and {}",
-                local.identity(),
-                peerMarkers);
-            environment
-                .scheduler()
-                .schedule(CONFLICT_RETRY_NS, () -> queryPeers(content, local, result.term()));
-          }
-        };
-    if (result.peerRaftState() == null) {
-      verify.accept(local);
-    } else {
-      readLineage(result.peerRaftState(), verify);
-    }
-  }
-
-  private void finishRecovery(RaftDirectory.Content content, RaftVoterRecovery.Result result) {
-    RaftState raftState = Objects.requireNonNullElse(result.peerRaftState(), content.raftState());
-    if (content.corruption() != null
-        && !content.isLastEntryTorn()
-        && raftState.getLogEnd().getIndex() < 0) {
-      throw new IllegalStateException(
-          directory.getRoot() + " is unreadable, and no peer has a log", content.corruption());
-    }
-    diskDefect = null;
-    source = RaftSource.ofRaftState(raftState.withTerm(result.term()));
-    LOG.info(
-        "recovered Raft term {} and a log that ends at {}", result.term(), raftState.getLogEnd());
+  private void scheduleServerStart() {
+    // Ratis can vote before its start returns, and the state on disk is then out of date.
+    source = null;
+    // Ratis's threads inherit the priority of this executor; any other would starve elections.
     environment
         .scheduler()
-        .execute(
-            Scheduler.Executor.CONTROL,
-            () -> {
-              if (result.peerRaftState() != null || content.corruption() != null) {
-                directory.replaceContent(raftState);
-              }
-              directory.abstainThroughTerm(result.term(), environment.nodeName());
-            },
-            () -> {
-              // Ratis can vote before its start returns, and the state on disk is then out of
-              // date.
-              source = null;
-              // Ratis's threads inherit the priority of this executor; any other would starve
-              // elections.
-              environment
-                  .scheduler()
-                  .submit(
-                      Scheduler.Executor.LOG,
-                      this::startServer,
-                      started -> source = started.orElse(null));
-            });
+        .submit(
+            Scheduler.Executor.LOG, this::startServer, started -> source = started.orElse(null));
   }
 
   private synchronized Optional<RunningServer> startServer() throws IOException {
@@ -394,9 +254,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
   }
 
   private void runPeriodicTasks() {
-    if (recovery != null) {
-      recovery.sendRequests();
-    }
+    startup.findRecovery().ifPresent(RaftVoterRecovery::sendRequests);
     if (!connectedCertificate.equals(credential.certificate())
         || checkedRevocationCount != credential.getRevocationCount()) {
       // Only a handshake presents this manager's new certificate, or finds that a peer's is
