@@ -81,12 +81,25 @@ final class LogSegments {
   /** Passes each entry before the first damaged or missing frame to {@code reader}. */
   @Nullable LogDamage scan(String name, int segment, ObjLongConsumer<Entry> reader)
       throws IOException {
-    return scan(name, segment, 0, Integer.MAX_VALUE, reader);
+    return scan(name, segment, 0, Integer.MAX_VALUE, /* mayGrow= */ false, reader);
   }
 
-  /** Scans the entries from the one at {@code firstOffset} until before {@code endOffset}. */
-  @Nullable LogDamage scan(
-      String name, int segment, int firstOffset, int endOffset, ObjLongConsumer<Entry> reader)
+  /**
+   * Scans the entries from the one at {@code firstOffset} until before {@code endOffset}, while the
+   * log is open. What follows them in a segment may be an append in progress, and is no damage.
+   */
+  void scanRange(String name, int firstOffset, int endOffset, ObjLongConsumer<Entry> reader)
+      throws IOException {
+    scan(name, 0, firstOffset, endOffset, /* mayGrow= */ name.startsWith(prefix), reader);
+  }
+
+  private @Nullable LogDamage scan(
+      String name,
+      int segment,
+      int firstOffset,
+      int endOffset,
+      boolean mayGrow,
+      ObjLongConsumer<Entry> reader)
       throws IOException {
     try (StorageFile file = storage.open(name, Storage.AccessPattern.RANDOM)) {
       long fileSize = file.getSize();
@@ -104,7 +117,7 @@ final class LogSegments {
           return null;
         }
       }
-      return findDamage(file, name, toPosition(segment, offset), version);
+      return mayGrow ? null : findDamage(file, name, toPosition(segment, offset), version);
     }
   }
 

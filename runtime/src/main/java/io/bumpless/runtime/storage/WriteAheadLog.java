@@ -201,8 +201,8 @@ public final class WriteAheadLog {
    */
   public void scanFile(String name, int firstOffset, int endOffset, ObjIntConsumer<Entry> reader)
       throws IOException {
-    segments.scan(
-        name, 0, firstOffset, endOffset, (entry, position) -> reader.accept(entry, (int) position));
+    segments.scanRange(
+        name, firstOffset, endOffset, (entry, position) -> reader.accept(entry, (int) position));
   }
 
   /**
