@@ -19,8 +19,8 @@ Shards by name would have made each load generator exchange messages with all 12
 | The limit: links, fsync and steps | 0 | 18 | | | |
 | An eighth, on 43 machines | 1.5% of 1,620,000 | 24 | 1.1 to 2.8; 17 | 1.9%; 8.6% | No violation |
 | The whole | **84%** of 12,960,000 | 71 | 2.0 to 3.2; never | 2.3%; 7.5% | No wrong command, but the move did not end: [bug 580](bug-580-change-waits-for-former-gateways.md) |
-| The whole, on another cluster after that fix | **69%** | 60 | 1.6 to 2.2; 36 | 1.1%; 3.1% | CHECK_NB |
-| Its first 30 s without the wide-area component, on that cluster | 0.95% of 4,320,000 | 15 | 1.6 to 1.7 | 0.8%; 5.3% | CHECK_NR |
+| The whole, on another cluster after that fix | **69%** | 60 | 1.6 to 2.2; 36 | 1.1%; 3.1% | Pending; the rig found no violation |
+| Its first 30 s without the wide-area component, on that cluster | 0.95% of 4,320,000 | 15 | 1.6 to 1.7 | 0.8%; 5.3% | No violation |
 
 Without the product, a timer was 1.4 to 1.8 ms late at p99. A round trip within a site took 3 ms, and 13 ms at p99; an fsync 0.8 and 8 ms. The load generators sent up to 0.6% of the inputs after the input wait of 10 ms, and those count as missed.
 
@@ -111,7 +111,8 @@ The eighth shows it too: its misses came in the seconds in which two gateways ha
 | --- | --- |
 | No hedging to and from a component with many peers | A third of its packets. But each pipeline then waits for the slowest of its 60 workers, which is why hedging was built |
 | Let the network's author split it into a tree, with about a dozen peers for each component | The first cause, for two more hops. The eighth has that fan-in |
-| Count packets in admission | No cycle, but `plan` would refuse this network and say why |
 | Give the wide-area component delayed inputs, so that a late area is absent instead of awaited | The second cause, for a tick of staleness |
 
-So the second target is not met on these machines: one connected graph misses two thirds of its cycles, and separate regions ten times the limit of 0.1%.
+`plan` now warns of a component that may exchange over 15,000 frames a second. That threshold is a guess between the 3,000 of the eighth and the 21,600 of the whole.
+
+The second target is not met on these machines: one connected graph misses two thirds of its cycles, and separate regions ten times the limit of 0.1%.

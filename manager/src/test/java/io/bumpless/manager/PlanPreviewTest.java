@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class PlanPreviewTest {
@@ -92,6 +93,28 @@ class PlanPreviewTest {
         .asString()
         .contains("500 substations of group group-0", "over 240 bytes");
     assertThat(planOffline(createFastCluster(500, 50)).warnings()).isEmpty();
+  }
+
+  @Test
+  void componentWithPeersOnManyWorkersIsAdvisedToBeSplit() {
+    assertThat(planOffline(createConnectedCluster(700)).warnings())
+        .anyMatch(warning -> warning.startsWith("each worker of hub exchanges up to"));
+    assertThat(planOffline(createConnectedCluster(5)).warnings())
+        .noneMatch(warning -> warning.contains("hub"));
+  }
+
+  /** Returns a cluster without a network, whose file has 40 regions around one hub. */
+  private static ManagerFixture createConnectedCluster(long wcetUs) {
+    ManagerFixture cluster = new ManagerFixture(96);
+    cluster.network.timing = new Timing(120, 25_000, 5_000);
+    IntStream.range(2, 40).forEach(cluster.network::addRegion);
+    cluster.network.connectRegions();
+    for (TestNetwork.Component component : cluster.network.components.values()) {
+      component.replicas = 3;
+      component.nodes = List.of();
+      component.wcetUs = wcetUs;
+    }
+    return cluster;
   }
 
   /** Returns a cluster of 12 workers without a network, whose file has two uneven trees. */

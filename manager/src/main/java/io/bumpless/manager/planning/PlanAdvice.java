@@ -17,8 +17,8 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
- * The warnings of a preview about what admission does not bound: the gateways' time, and wrong
- * values. The costs are those of a gateway's event loop, from journal/planned-schedule.md.
+ * The warnings of a preview about what admission does not bound: packets, the gateways' time, and
+ * wrong values. The costs are those of a gateway's event loop, from journal/planned-schedule.md.
  */
 final class PlanAdvice {
   private static final long GROUP_COST_US = 60;
@@ -81,6 +81,9 @@ final class PlanAdvice {
         .or(() -> advice.describeSpareGateways(gatewayCount, topology))
         .ifPresent(warnings::add);
     advice.describeLargestGroup().ifPresent(warnings::add);
+    new HubAdvice(network, report.workerLoadsUs().size())
+        .describeBusiestHub()
+        .ifPresent(warnings::add);
     return report.withWarnings(warnings);
   }
 
