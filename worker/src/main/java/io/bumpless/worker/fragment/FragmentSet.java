@@ -105,7 +105,7 @@ public final class FragmentSet {
 
   /**
    * Makes the fragments of {@code scope} match its plans and the ticks of its replicas. None may be
-   * in the middle of a tick.
+   * in the middle of a tick, except in a slow step. Such a fragment stays as it is.
    *
    * @param discarded no fragment takes over the input frames of these replicas
    * @return true if a fragment was added or closed
@@ -113,6 +113,8 @@ public final class FragmentSet {
   public boolean rebuild(
       Scope scope, IntFunction<@Nullable Replica> replicas, Set<Replica> discarded) {
     Set<Fragment> unplanned = new LinkedHashSet<>(scope.listFragments());
+    List<Fragment> stepping = unplanned.stream().filter(Fragment::isInSlowStep).toList();
+    stepping.forEach(unplanned::remove);
     Map<PlanSplitter.Piece, Fragment> reusable = new HashMap<>();
     for (Fragment fragment : unplanned) {
       if (discarded.isEmpty() || Collections.disjoint(discarded, fragment.getReplicas())) {
@@ -131,6 +133,7 @@ public final class FragmentSet {
       missing.put(group, keepFragments(group, splitter.getPlansByPiece(), reusable));
       group.fragments.forEach(unplanned::remove);
     }
+    stepping.forEach(this::addSteppingGroup);
     Map<PlanSplitter.Piece, Fragment> predecessors = new HashMap<>();
     for (Fragment fragment : unplanned) {
       PlanSplitter.Piece piece = PlanSplitter.Piece.of(fragment);
@@ -164,6 +167,13 @@ public final class FragmentSet {
       incompleteGroups.add(group);
     }
     return group;
+  }
+
+  private void addSteppingGroup(Fragment fragment) {
+    int streamId = fragment.getReplicas().getFirst().getStreamId();
+    BuiltGroup group = new BuiltGroup(List.of(streamId));
+    group.fragments.add(fragment);
+    builtGroupsByStream.put(streamId, group);
   }
 
   /** Moves matching fragments from {@code reusable} to {@code group}. Returns the other pieces. */

@@ -1,5 +1,6 @@
 package io.bumpless.worker.region;
 
+import org.jspecify.annotations.Nullable;
 import io.bumpless.protocol.WorkerAssignment;
 import io.bumpless.runtime.Clock;
 import io.bumpless.worker.fragment.Fragment;
@@ -24,7 +25,8 @@ import java.util.Set;
  *
  * <p>First each replica gets its plan. Then the fragments of each affected {@link
  * FragmentSet.Scope} are rebuilt. Until both queues are empty, no fragment steps an epoch that only
- * the new plan describes.
+ * the new plan describes. A scope does not wait for a slow step: it is rebuilt without that replica,
+ * and again afterwards.
  */
 final class Reconciler {
   /** What the owner of a reconciler learns. */
@@ -138,7 +140,8 @@ final class Reconciler {
   }
 
   private boolean isInSlowStep(int streamId) {
-    return fragments.getFragments(streamId).stream().anyMatch(Fragment::isInSlowStep);
+    Replica replica = replicas.get(streamId);
+    return replica != null && replica.isInSlowStep();
   }
 
   /** Returns true once the replica of {@code streamId} follows the last plan. */
@@ -160,10 +163,14 @@ final class Reconciler {
   void handleTickEnd(Fragment fragment) {
     if (!holds.isEmpty() && holds.containsKey(fragment)) {
       retryBlockedWork();
+      // The region to which a replica has moved waits for this tick too.
+      fragment.getReplicas().stream()
+          .filter(replica -> !isMember(replica))
+          .forEach(Replica::reportChange);
     }
   }
 
-  /** Repeats what has no event to continue it, such as the wait for a tick in another region. */
+  /** Repeats what has no event to continue it. */
   void checkTimeouts() {
     retryIncompleteGroups();
     retryBlockedWork();
@@ -234,10 +241,14 @@ final class Reconciler {
 
   private void replanReplica(int streamId) {
     Replica replica = replicas.get(streamId);
-    if (replica != null && replica.isStepping()) {
+    if (replica == null) {
+      return;
+    }
+    replica.setChangeListener(() -> markChanged(streamId));
+    if (replica.isStepping()) {
       postponedIds.add(streamId);
       changedIds.add(streamId);
-    } else if (replica != null) {
+    } else {
       postponedIds.remove(streamId);
       applyPlan(replica);
       replica.prepareRevisions();
@@ -246,9 +257,8 @@ final class Reconciler {
   }
 
   private void applyPlan(Replica replica) {
-    int streamId = replica.getStreamId();
-    WorkerAssignment.ComponentPlan plan = index.findComponent(streamId);
-    if (plan != null && !replica.applyPlan(plan, () -> markChanged(streamId))) {
+    WorkerAssignment.ComponentPlan plan = index.findComponent(replica.getStreamId());
+    if (plan != null && !replica.applyPlan(plan)) {
       recoveries.cancelRecoveries(replica::equals);
     }
   }
@@ -261,7 +271,16 @@ final class Reconciler {
       changedIds.remove(memberId);
       Optional.ofNullable(replicas.get(memberId)).ifPresent(members::add);
     }
-    List<Fragment> oldFragments = scope.listFragments();
+    members.removeIf(Replica::isInSlowStep);
+    List<Fragment> oldFragments = new ArrayList<>();
+    for (Fragment fragment : scope.listFragments()) {
+      if (fragment.isInSlowStep()) {
+        blockedIds.add(fragment.getReplicas().getFirst().getStreamId());
+        holdFragment(fragment, false);
+      } else {
+        oldFragments.add(fragment);
+      }
+    }
     // A replica that has come from another region may still be stepping there.
     if (oldFragments.stream().anyMatch(Fragment::isStepping)
         || members.stream().anyMatch(Replica::isStepping)) {
@@ -290,8 +309,13 @@ final class Reconciler {
         emptyReplicas.add(replica);
       }
     }
-    hasProgressed |= fragments.rebuild(scope, replicas::get, discarded);
+    hasProgressed |= fragments.rebuild(scope, this::findIdleReplica, discarded);
     members.forEach(listener::handleReplicaChange);
+  }
+
+  private @Nullable Replica findIdleReplica(int streamId) {
+    Replica replica = replicas.get(streamId);
+    return replica == null || replica.isStepping() ? null : replica;
   }
 
   private void finishPass() {

@@ -235,7 +235,7 @@ public final class ReplicaSet implements StreamListener, LiveStates, ReplicaDire
   @Override
   public boolean isInSlowStep(int streamId) {
     Member member = members.get(streamId);
-    return member != null && member.replica.isStepping() && member.replica.countSlackTicks() > 0;
+    return member != null && member.replica.isInSlowStep();
   }
 
   @Override

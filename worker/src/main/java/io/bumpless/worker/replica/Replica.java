@@ -78,18 +78,22 @@ public final class Replica {
     addToWatchList();
   }
 
+  /** {@code newOnChange} runs whenever background work for this replica has ended. */
+  public void setChangeListener(Runnable newOnChange) {
+    onChange = newOnChange;
+  }
+
   /**
-   * Takes a new plan. {@code newOnChange} runs whenever background work for this replica has ended.
+   * Takes a new plan.
    *
    * @return false if the state that is being loaded belongs to a revision that the plan has retired
    */
-  public boolean applyPlan(WorkerAssignment.ComponentPlan newPlan, Runnable newOnChange) {
+  public boolean applyPlan(WorkerAssignment.ComponentPlan newPlan) {
     boolean isFirstRevisionKept =
         newPlan.revisions().getFirst().preparedEpoch()
             == plan.revisions().getFirst().preparedEpoch();
     plan = newPlan;
     history.discardUpTo(newPlan.cutTick());
-    onChange = newOnChange;
     if (newPlan.halt() != null) {
       addToWatchList();
     }
@@ -271,6 +275,11 @@ public final class Replica {
   /** Returns true in the middle of a tick. Nothing else may use the state meanwhile. */
   public boolean isStepping() {
     return position.isStepping();
+  }
+
+  /** Returns true in the middle of a slow component's tick, which may last for many others. */
+  public boolean isInSlowStep() {
+    return isStepping() && countSlackTicks() > 0;
   }
 
   /** Returns true if the current state follows from this replica's own step of {@code tick}. */
