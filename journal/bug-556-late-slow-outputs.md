@@ -10,3 +10,8 @@ for an output that it had given up. So it did not wait for the next one, which a
 **Fix.** A link counts as stalled only if a skipped tick was a release tick.
 
 **Test.** `SlowComponentTest.producerThatLagsWithinItsLatencyIsAwaitedAtEveryDueTick`.
+
+## Bug 563
+
+In seeds 5005001 and 5005533, an old and a new rate both had a release for one due tick. The input of the newer was absent, and the gateways looked no further, so the older output was lost. They now take the newest release that is not
+known to lack an output. The test is `outputOfAnOldRateIsSealedIfTheNewRateHasNoneForItsTick`.

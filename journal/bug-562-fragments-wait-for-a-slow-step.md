@@ -1,6 +1,6 @@
 # Bug 562: fast replicas waited for a slow step
 
-**Found by** the simulator, in seed 5004671, as two cycles that were 60 ms late. Its slow steps take no virtual time, which hid the size of the fault.
+**Found by** the simulator, in seed 5004671, as two cycles that were 60 ms late. Its slow step took at most 16 ms, which hid the size of the fault.
 
 **Cause.** A worker rebuilds all fragments whose plans share a component at once, between their ticks. A slow component is a fragment of its own, but it shares plans with fast ones while a switch to fast is pending, and after
 a switch to slow until the next cut. Their rebuild then waited for its step. That stopped them if their region had merged with another, or if one of them was swapped. With a step of 7 s, directed tests missed 123 of 784 and 106 of 516 cycles.

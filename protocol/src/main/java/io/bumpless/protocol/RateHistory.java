@@ -75,7 +75,12 @@ public record RateHistory(List<Entry> entries) {
 
   /** Returns the newest release tick of a slow component whose output is due at {@code dueTick}. */
   public long findReleaseTick(long dueTick) {
-    long endTick = Long.MAX_VALUE;
+    return findReleaseTick(dueTick, Long.MAX_VALUE);
+  }
+
+  /** Like the other overload, among the ticks before {@code limitTick}. */
+  public long findReleaseTick(long dueTick, long limitTick) {
+    long endTick = limitTick;
     for (Entry entry : entries.reversed()) {
       long tick = dueTick - entry.rate.latencyTicks();
       if (tick >= entry.start.activationTick()
@@ -83,7 +88,7 @@ public record RateHistory(List<Entry> entries) {
           && entry.rate.isReleaseTick(tick)) {
         return tick;
       }
-      endTick = entry.start.activationTick();
+      endTick = Math.min(limitTick, entry.start.activationTick());
     }
     return NO_TICK;
   }

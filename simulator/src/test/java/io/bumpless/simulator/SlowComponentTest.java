@@ -219,6 +219,23 @@ class SlowComponentTest {
     checkNothingIsLate();
   }
 
+  /** The new rate has a release for the same due tick, at which its input is absent. */
+  @Test
+  void outputOfAnOldRateIsSealedIfTheNewRateHasNoneForItsTick() {
+    StepRate oldRate = new StepRate(200, 0, 100);
+    testbed.feed.setDropProbability(0);
+    applyNetwork(createSlow("scada", 1, oldRate, 1_000, 0, 1, 2));
+    runUntilRelease(oldRate);
+    runForSeconds(1);
+    testbed.feed.setDropProbability(1);
+    applyNetwork(createSlow("scada", 1, new StepRate(2, 0, 2), 1_000, 0, 1, 2));
+    runForSeconds(5);
+    testbed.feed.setDropProbability(0);
+    runForSeconds(1);
+
+    checkNothingIsLate();
+  }
+
   /** The old and the new rate both have an output for one tick, which a lone gateway starts. */
   @ParameterizedTest
   @ValueSource(ints = {0, 50, 100, 150})
@@ -271,6 +288,47 @@ class SlowComponentTest {
     runUntilRelease(LONG_RATE);
     testbed.simulation.runFor(Duration.ofMillis(9_850));
     testbed.operator.applyNetwork(new Network(fast.timing(), substations, fast.components()));
+    runForSeconds(10);
+
+    checkNothingIsLate();
+  }
+
+  /** The fragments of the pending epoch have the slow component together with fast ones. */
+  @Test
+  void regionsMergeDuringALongStepWithoutAMissedCycle() {
+    Network separate = createNetwork(1, createSlow("scada", 1, LONG_RATE, LONG_STEP_US, 0, 1, 2));
+    List<SubstationSpec> substations = separate.substations().reversed();
+    testbed.operator.applyNetwork(
+        new Network(separate.timing(), substations, separate.components()));
+    runUntilRelease(LONG_RATE);
+    runForSeconds(1);
+    List<ComponentSpec> components =
+        new ArrayList<>(
+            createNetwork(1, createSlow("scada", 1, StepRate.EVERY_TICK, 1_000, 0, 1, 2))
+                .components());
+    ComponentDefinition tie =
+        NetworkGenerator.createProbe("tie", "1", List.of("a", "b"), List.of(), new TreeMap<>());
+    components.add(new ComponentSpec(tie, 3, List.of()));
+
+    testbed.operator.applyNetwork(new Network(separate.timing(), substations, components));
+    runForSeconds(2);
+
+    assertThat(testbed.checkHistory()).isEmpty();
+    testbed.checkDeadlines(_ -> true);
+  }
+
+  /** Until the next cut, the plans of the earlier epoch have both in one fragment. */
+  @Test
+  void formerNeighborIsSwappedDuringTheFirstLongStepWithoutAMissedCycle() {
+    applyNetwork(createSlow("scada", 1, StepRate.EVERY_TICK, 1_000, 0, 1, 2));
+    StepRate rate = new StepRate(200, (int) ((testbed.getCurrentTick() + 12) % 200), 200);
+    ComponentSpec scada = createSlow("scada", 1, rate, LONG_STEP_US, 0, 1, 2);
+    applyNetwork(scada);
+    assertThat(rate.findReleaseTick(testbed.getCurrentTick()) - testbed.getCurrentTick())
+        .isLessThan(12);
+    runUntilRelease(rate);
+
+    testbed.operator.applyNetwork(createNetwork(2, scada));
     runForSeconds(10);
 
     checkNothingIsLate();

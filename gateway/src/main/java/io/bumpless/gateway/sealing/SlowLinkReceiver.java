@@ -40,7 +40,7 @@ final class SlowLinkReceiver extends LinkReceiver {
 
   @Override
   boolean awaitOutput(long tick, RateHistory rates, Epoch epoch) {
-    long releaseTick = rates.findReleaseTick(tick);
+    long releaseTick = findNewestOutputTick(tick, rates);
     if (releaseTick == RateHistory.NO_TICK
         || context.collector().getInputs(tick).isResolved(link.sealedStreamId())) {
       return false;
@@ -56,6 +56,15 @@ final class SlowLinkReceiver extends LinkReceiver {
       context.collector().storeInput(tick, link.sealedStreamId(), value);
     }
     return false;
+  }
+
+  /** Returns the newest release for {@code dueTick} that is not known to have no output. */
+  private long findNewestOutputTick(long dueTick, RateHistory rates) {
+    long releaseTick = rates.findReleaseTick(dueTick);
+    while (subscription.readFrame(releaseTick, frame) && frame.getKind(0) != ValueKind.PRESENT) {
+      releaseTick = rates.findReleaseTick(dueTick, releaseTick);
+    }
+    return releaseTick;
   }
 
   @Override

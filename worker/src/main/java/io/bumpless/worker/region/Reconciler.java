@@ -1,6 +1,5 @@
 package io.bumpless.worker.region;
 
-import org.jspecify.annotations.Nullable;
 import io.bumpless.protocol.WorkerAssignment;
 import io.bumpless.runtime.Clock;
 import io.bumpless.worker.fragment.Fragment;
@@ -18,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the replicas and fragments of one region follow its plan. It visits only what has changed,
@@ -25,8 +25,8 @@ import java.util.Set;
  *
  * <p>First each replica gets its plan. Then the fragments of each affected {@link
  * FragmentSet.Scope} are rebuilt. Until both queues are empty, no fragment steps an epoch that only
- * the new plan describes. A scope does not wait for a slow step: it is rebuilt without that replica,
- * and again afterwards.
+ * the new plan describes. A scope does not wait for a slow step: it is rebuilt without that
+ * replica, and again afterwards.
  */
 final class Reconciler {
   /** What the owner of a reconciler learns. */
