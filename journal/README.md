@@ -491,3 +491,4 @@ rig scenarios that are not in this repository, and "the checker" is a verifier o
 - [Bug 640: the first ticks wait for a lost site](lost-site.md#measurements)
 - [Bug 641: the Python client learns of no new gateway](cluster-file-distribution.md)
 - [Bug 642: a slow copy of a state is repeated](recovery-time.md)
+- [Bug 650: a restored state commands an old set-point](bug-650-restored-state-commands-an-old-set-point.md)

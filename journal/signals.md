@@ -38,7 +38,7 @@ At first a consumer got only the values that were sent after it was added. Then 
 seal it again with its first origin tick after a change that adds a reader. A consumer replaces a held value only by one that is not older, so the others see no difference, not even in the age.
 It is a requirement in the log ("some applied value must be sealed from tick T on") instead of a single action, so it survives missed ticks and changes of leader. Events are exempt: an old reset must not release a latch that is newly wired to it.
 
-The value cannot be in the activation tick itself, because the managers learn that tick only about two ticks ahead.
+That left the first ticks of a consumer without the value, which was a wrong command. [Initial values](bug-650-restored-state-commands-an-old-set-point.md) close the gap, and the value is now sealed again only if it was pending at the activation.
 
 Seed 701008 left a new consumer without the value (bug 555). Its group had ended the first offer as unread, another group sealed a retry after the activation, and that counted as a refresh. Only a value whose first offer follows the activation counts now.
 

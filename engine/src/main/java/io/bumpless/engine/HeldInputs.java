@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -25,6 +26,8 @@ public final class HeldInputs {
   private final @Nullable HeldValue[] cachedValues;
 
   private @Nullable SortedMap<String, HeldValue> cachedMap;
+  private Map<String, HeldValue> initialValues = Map.of();
+  private long activationTick;
 
   /** Takes those delayed inputs of {@code definition} that are among {@code heldNames}. */
   public HeldInputs(ComponentDefinition definition, Collection<String> heldNames) {
@@ -39,6 +42,12 @@ public final class HeldInputs {
     cachedValues = new HeldValue[names.size()];
   }
 
+  /** Makes {@code values} replace those of the state at {@code tick}, before its inputs. */
+  public void setInitialValues(long tick, Map<String, HeldValue> values) {
+    activationTick = tick;
+    initialValues = values;
+  }
+
   /**
    * Stores each held input that is present in {@code inputs}, in the form of {@link
    * HeldValue#encode}, and replaces all of them with what {@code state} then holds. It drops the
@@ -46,6 +55,9 @@ public final class HeldInputs {
    */
   @SuppressWarnings("ReferenceEquality")
   public void updateInputs(State state, long tick, Value[] inputs) {
+    if (tick == activationTick) {
+      state.putHeldValues(initialValues);
+    }
     boolean isModified = false;
     if (state.getHeldValues() != cachedMap) {
       Arrays.setAll(cachedValues, position -> state.getHeldValues().get(names.get(position)));

@@ -10,8 +10,10 @@ import io.bumpless.engine.state.TableSet;
 import io.bumpless.model.HeldValue;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -75,6 +77,15 @@ public final class State implements AutoCloseable {
   /** Returns the values that {@link HeldInputs} keeps, by input name. The map never changes. */
   public SortedMap<String, HeldValue> getHeldValues() {
     return heldValues;
+  }
+
+  /** Replaces the held values of the inputs that {@code values} names, whatever their age. */
+  public void putHeldValues(Map<String, HeldValue> values) {
+    if (!values.isEmpty()) {
+      SortedMap<String, HeldValue> merged = new TreeMap<>(heldValues);
+      merged.putAll(values);
+      heldValues = Collections.unmodifiableSortedMap(merged);
+    }
   }
 
   void setHeldValues(SortedMap<String, HeldValue> heldValues) {

@@ -1,6 +1,8 @@
 package io.bumpless.model;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A value that its consumers keep until a newer one replaces it, such as the output of a slow
@@ -35,5 +37,17 @@ public record HeldValue(long originTick, byte[] payload) {
   public void exposeAs(Value target) {
     target.wrap(ValueKind.PRESENT, payload, 0, payload.length);
     target.setOriginTick(originTick);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof HeldValue value
+        && originTick == value.originTick
+        && Arrays.equals(payload, value.payload);
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * Long.hashCode(originTick) + Arrays.hashCode(payload);
   }
 }

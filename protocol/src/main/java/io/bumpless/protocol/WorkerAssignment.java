@@ -124,6 +124,7 @@ public record WorkerAssignment(
    * @param inputStreamIds the stream of each input, then the sealed stream of each delayed input
    * @param heldInputs the delayed inputs whose sealed streams have a {@link
    *     io.bumpless.model.HeldValue}
+   * @param initialValues those of the signals that the state has not held before
    * @param rates what the component's delayed links need to know of it
    * @param preparedEpoch the first number of its change, by which a worker keeps the loaded code
    *     and the migrated state when that number changes
@@ -133,13 +134,14 @@ public record WorkerAssignment(
       @Nullable ComponentDefinition definition,
       List<Integer> inputStreamIds,
       @Since(4) List<String> heldInputs,
+      @Since(4) InitialValues initialValues,
       @Since(4) RateHistory rates,
       @Since(4) long preparedEpoch) {
 
     /** Creates a revision of a fast component without held inputs. */
     public Revision(
         long epoch, @Nullable ComponentDefinition definition, List<Integer> inputStreamIds) {
-      this(epoch, definition, inputStreamIds, List.of(), RateHistory.EMPTY);
+      this(epoch, definition, inputStreamIds, List.of(), InitialValues.NONE, RateHistory.EMPTY);
     }
 
     /** Creates a revision whose change has its first number. */
@@ -148,8 +150,9 @@ public record WorkerAssignment(
         @Nullable ComponentDefinition definition,
         List<Integer> inputStreamIds,
         List<String> heldInputs,
+        InitialValues initialValues,
         RateHistory rates) {
-      this(epoch, definition, inputStreamIds, heldInputs, rates, epoch);
+      this(epoch, definition, inputStreamIds, heldInputs, initialValues, rates, epoch);
     }
 
     public Revision {
@@ -162,8 +165,14 @@ public record WorkerAssignment(
           definition,
           inputStreamIds,
           heldInputs,
+          initialValues,
           rates.renumberEpoch(epoch, newEpoch),
           preparedEpoch);
+    }
+
+    public Revision withInitialValues(InitialValues values) {
+      return new Revision(
+          epoch, definition, inputStreamIds, heldInputs, values, rates, preparedEpoch);
     }
   }
 

@@ -9,6 +9,7 @@ import io.bumpless.model.SubstationSpec;
 import io.bumpless.model.Value;
 import io.bumpless.model.ValueKind;
 import io.bumpless.protocol.SubstationReply.AbsentLink;
+import io.bumpless.protocol.api.NetworkHistory.ComponentVersion;
 import io.bumpless.protocol.api.SignalStatus;
 import io.bumpless.simulator.SimulatedOperator.Activation;
 import io.bumpless.simulator.SubstationFeed.CycleId;
@@ -46,6 +47,7 @@ final class HistoryChecker {
   private final List<AbsentLink> lateSlowLinks = new ArrayList<>();
   private final List<TickCheck> tickChecks = new ArrayList<>();
   private List<SignalStatus> sentValues = List.of();
+  private List<ComponentVersion> componentVersions = List.of();
   private long maxGapTicks = MAX_GAP_TICKS;
   private long slowLinkCount;
 
@@ -66,9 +68,12 @@ final class HistoryChecker {
     resetComponentsByTick.put(tick, component);
   }
 
-  /** Expects the signals to have exactly these outcomes. */
-  void expectSignals(List<SignalStatus> statuses) {
+  /**
+   * Expects the signals to have exactly these outcomes, and {@code versions} their initial values.
+   */
+  void expectSignals(List<SignalStatus> statuses, List<ComponentVersion> versions) {
     sentValues = statuses;
+    componentVersions = versions;
   }
 
   void addCheck(TickCheck check) {
@@ -96,7 +101,7 @@ final class HistoryChecker {
     Set<AbsentLink> absentLinks =
         feed.readAbsentLinks(activations.getFirst().status().activationTick());
     checkGapLength();
-    SignalHistory signals = new SignalHistory(sentValues, activations);
+    SignalHistory signals = new SignalHistory(sentValues, componentVersions, activations);
     signals.checkDeliveries();
     signals.checkFinalValues();
     long minGapTick = findFirstDefectTick(activations);
@@ -160,6 +165,7 @@ final class HistoryChecker {
               interpreter.replaceState(
                   reset, interpreter.getInstance(reset).createState().runToCompletion()));
     }
+    reference.forEachRun(interpreter -> signals.putInitialValues(interpreter, tick));
     reference.forEachRun(
         interpreter ->
             interpreter.runTick(
@@ -169,6 +175,7 @@ final class HistoryChecker {
                     absentLinks.contains(new AbsentLink(tick, producer, consumer))
                         || signals.isSealedElsewhere(producer, consumer, tick),
                 signal -> signals.findSealedPayload(signal, tick)));
+    reference.forEachRun(interpreter -> signals.checkHeldValues(interpreter, tick));
   }
 
   private void countSlowLinks(

@@ -2,12 +2,14 @@ package io.bumpless.simulator;
 
 import static java.util.Objects.requireNonNull;
 
+import io.bumpless.engine.Interpreter;
 import io.bumpless.manager.state.LogEntry;
 import io.bumpless.model.HeldValue;
 import io.bumpless.model.SignalSpec;
 import io.bumpless.model.Value;
 import io.bumpless.model.ValueKind;
 import io.bumpless.model.plan.NetworkGraph;
+import io.bumpless.protocol.api.NetworkHistory.ComponentVersion;
 import io.bumpless.protocol.api.SignalStatus;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -19,6 +21,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,20 +32,78 @@ final class SignalHistory {
   private record Slot(String signal, long tick) {}
 
   private final List<SignalStatus> statuses;
+  private final Set<String> sentSignals = new TreeSet<>();
   private final Map<Slot, SignalStatus> statusesBySlot = new HashMap<>();
   private final NavigableMap<Long, NetworkGraph> graphsByTick = new TreeMap<>();
 
+  private final Map<Long, List<ComponentVersion>> versionsByFirstTick;
+
+  /** By signal and by consumer, the newest origin tick that a component of that name has held. */
+  private final Map<String, Map<String, Long>> heldTicksBySignal = new HashMap<>();
+
   /** Each value is one number, and each substation names its group. */
-  SignalHistory(List<SignalStatus> statuses, List<SimulatedOperator.Activation> activations) {
+  SignalHistory(
+      List<SignalStatus> statuses,
+      List<ComponentVersion> versions,
+      List<SimulatedOperator.Activation> activations) {
     this.statuses = statuses;
+    versionsByFirstTick =
+        versions.stream().collect(Collectors.groupingBy(ComponentVersion::firstTick));
     for (SimulatedOperator.Activation activation : activations) {
       graphsByTick.put(
           activation.status().activationTick(), new NetworkGraph(activation.network()));
     }
     for (SignalStatus status : statuses) {
+      sentSignals.add(status.submission().signal());
       for (long tick : Set.copyOf(status.ticksByGroup().values())) {
         if (statusesBySlot.put(new Slot(status.submission().signal(), tick), status) != null) {
           throw new AssertionError("P4: two values of a signal share a tick: " + status);
+        }
+      }
+    }
+  }
+
+  /** Gives the versions that start at {@code tick} the initial values that the managers logged. */
+  void putInitialValues(Interpreter interpreter, long tick) {
+    for (ComponentVersion version : versionsByFirstTick.getOrDefault(tick, List.of())) {
+      if (!version.initialValues().isEmpty()) {
+        version.initialValues().forEach(this::checkWasSealed);
+        interpreter.getState(version.definition().name()).putHeldValues(version.initialValues());
+      }
+    }
+  }
+
+  private void checkWasSealed(String signal, HeldValue value) {
+    if (statuses.stream()
+        .filter(status -> status.submission().signal().equals(signal))
+        .filter(status -> !status.ticksByGroup().isEmpty())
+        .noneMatch(
+            status -> value.equals(new HeldValue(status.originTick(), encodeValue(status))))) {
+      throw new AssertionError(
+          "P4: no group has sealed the initial value of %s with originTick=%d"
+              .formatted(signal, value.originTick()));
+    }
+  }
+
+  /**
+   * Checks that no consumer has run {@code tick} on an older value than one that a component of its
+   * name has held since the signal was declared. Call it after each tick.
+   */
+  void checkHeldValues(Interpreter interpreter, long tick) {
+    NetworkGraph graph = getGraph(tick);
+    heldTicksBySignal.keySet().removeIf(signal -> !graph.isSignal(signal));
+    for (String signal : sentSignals) {
+      for (String consumer : graph.getDelayedConsumers(signal)) {
+        HeldValue held = interpreter.getState(consumer).getHeldValues().get(signal);
+        long originTick = held == null ? 0 : held.originTick();
+        Long previousTick =
+            heldTicksBySignal
+                .computeIfAbsent(signal, _ -> new HashMap<>())
+                .put(consumer, originTick);
+        if (previousTick != null && originTick < previousTick) {
+          throw new AssertionError(
+              "P4: at tick=%d, %s holds a superseded value of %s: originTick=%d follows %d"
+                  .formatted(tick, consumer, signal, originTick, previousTick));
         }
       }
     }
@@ -54,8 +115,7 @@ final class SignalHistory {
     if (status == null) {
       return null;
     }
-    byte[] payload =
-        new SignalSpec(signal, SignalSpec.Type.NUMBER).encodeValue(status.submission().value());
+    byte[] payload = encodeValue(status);
     Value value = new Value();
     value.wrap(ValueKind.PRESENT, payload, 0, payload.length);
     return HeldValue.encode(status.originTick(), value);
@@ -98,6 +158,12 @@ final class SignalHistory {
       }
       firstTick = tick;
     }
+    if (versionsByFirstTick.getOrDefault(firstTick, List.of()).stream()
+        .filter(version -> version.definition().name().equals(consumer))
+        .map(version -> version.initialValues().get(value.submission().signal()))
+        .anyMatch(initial -> initial != null && initial.originTick() == value.originTick())) {
+      return true;
+    }
     for (SignalStatus status : statuses) {
       for (long tick : status.ticksByGroup().values()) {
         if (status.submission().signal().equals(value.submission().signal())
@@ -109,6 +175,11 @@ final class SignalHistory {
       }
     }
     return false;
+  }
+
+  private static byte[] encodeValue(SignalStatus status) {
+    return new SignalSpec(status.submission().signal(), SignalSpec.Type.NUMBER)
+        .encodeValue(status.submission().value());
   }
 
   private static boolean isRefresh(SignalStatus status) {

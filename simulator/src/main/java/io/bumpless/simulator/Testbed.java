@@ -8,6 +8,7 @@ import io.bumpless.model.Topology;
 import io.bumpless.protocol.SubstationReply.AbsentLink;
 import io.bumpless.protocol.api.ChangeStatus;
 import io.bumpless.protocol.api.ClusterStatus;
+import io.bumpless.protocol.api.NetworkHistory;
 import io.bumpless.protocol.api.OperatorService;
 import io.bumpless.protocol.api.SignalStatus;
 import io.bumpless.runtime.simulation.Simulation;
@@ -131,12 +132,21 @@ final class Testbed {
    */
   List<AbsentLink> checkHistory(HistoryChecker.TickCheck... tickChecks) {
     HistoryChecker checker = new HistoryChecker(feed);
-    checker.expectSignals(drainSignals());
+    addSignalsTo(checker);
     Stream.of(tickChecks).forEach(checker::addCheck);
     checker.checkHistory(operator.getActivations());
     log.addToCounter("slow output due", checker.getSlowLinkCount());
     log.addToCounter("slow output late", checker.getLateSlowLinks().size());
     return checker.getLateSlowLinks();
+  }
+
+  /** Waits for the outcomes of the signals, and makes {@code checker} expect them. */
+  void addSignalsTo(HistoryChecker checker) {
+    List<SignalStatus> statuses = drainSignals();
+    if (!statuses.isEmpty()) {
+      NetworkHistory history = callLeader(service -> service.getNetworkHistory(0, Long.MAX_VALUE));
+      checker.expectSignals(statuses, history.components());
+    }
   }
 
   /** Waits for the outcome of each value, also of those that the managers repeat by themselves. */

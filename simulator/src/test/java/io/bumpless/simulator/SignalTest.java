@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.ComponentSpec;
+import io.bumpless.model.HeldValue;
 import io.bumpless.model.Network;
 import io.bumpless.model.NodeRole;
 import io.bumpless.model.SignalSpec;
@@ -15,7 +16,9 @@ import io.bumpless.protocol.SignalOffer;
 import io.bumpless.protocol.api.ChangeRequest;
 import io.bumpless.protocol.api.ChangeState;
 import io.bumpless.protocol.api.ChangeStatus;
+import io.bumpless.protocol.api.OperatorService;
 import io.bumpless.protocol.api.PlanReport;
+import io.bumpless.protocol.api.RevertRequest;
 import io.bumpless.protocol.api.Safeguard;
 import io.bumpless.protocol.api.SafeguardRequest;
 import io.bumpless.protocol.api.SignalStatus;
@@ -28,7 +31,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -43,6 +50,7 @@ class SignalTest {
   private final FaultFixture fixture = new FaultFixture(1, 3);
   private final Testbed testbed = fixture.testbed;
   private final Simulation simulation = fixture.simulation;
+  private final HistoryChecker checker = new HistoryChecker(testbed.feed);
 
   @BeforeEach
   void applyNetwork() {
@@ -97,19 +105,125 @@ class SignalTest {
   }
 
   @Test
-  void aNewConsumerGetsTheCurrentValueRightAfterItsActivation() {
+  void aNewConsumerHasTheCurrentValueAtItsActivationTick() {
     SignalStatus sent = sendValue(MAX_LATENCY);
     fixture.applyNetwork(createNetwork(2, "a", "b"));
     fixture.applyNetwork(createNetwork(2, "a", "b", "c"));
+    long activationTick = fixture.activations.getLast().status().activationTick();
+    List<HeldValue> firstValues = new ArrayList<>();
+    checker.addCheck(
+        (tick, reference) -> {
+          if (tick == activationTick) {
+            reference.forEachRun(
+                run -> firstValues.addAll(run.getState("c-relay").getHeldValues().values()));
+          }
+        });
     checkHistory();
 
-    long activationTick = fixture.activations.getLast().status().activationTick();
-    List<SignalStatus> statuses = testbed.drainSignals();
-    assertThat(statuses)
-        .extracting(SignalStatus::originTick)
-        .containsExactly(sent.originTick(), sent.originTick());
-    assertThat(statuses.getLast().ticksByGroup().get("c-group"))
-        .isBetween(activationTick, activationTick + 2);
+    assertThat(firstValues).extracting(HeldValue::originTick).containsExactly(sent.originTick());
+    assertThat(testbed.drainSignals()).containsExactly(sent);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 30, 60, 90, 120})
+  void aResetConsumerKeepsTheNewestOfFrequentValuesAndDelaysNoCycle(int phaseMs) {
+    upgradeRelay();
+    for (int count = 0; count < 20; count++) {
+      simulation.schedule(
+          Duration.ofMillis(phaseMs + 150L * count).toNanos(),
+          () -> testbed.dispatcher.sendValue(SIGNAL));
+    }
+    fixture.runSeconds(1);
+    resetRelay();
+    fixture.runSeconds(3);
+
+    checkHistory();
+    testbed.checkDeadlines(_ -> true);
+  }
+
+  @Test
+  void aResetWaitsForTheAnswerToAValueThatIsSealedAlready() {
+    sendValue(MAX_LATENCY);
+    upgradeRelay();
+    Runnable heal = dropMessages(message -> message instanceof GatewayReport.SignalOutcome);
+    testbed.dispatcher.sendValue(SIGNAL);
+    simulation.schedule(Duration.ofSeconds(3).toNanos(), heal);
+    fixture.runSeconds(1);
+    resetRelay();
+
+    checkHistory();
+  }
+
+  @Test
+  void aValueThatIsSentDuringAnActivationIsAppliedAfterItAndBlocksNoOtherRegion() {
+    sendValue(MAX_LATENCY);
+    upgradeRelay();
+    Runnable heal = dropMessages(message -> message instanceof GatewayCommand.Activate);
+    simulation.schedule(
+        Duration.ofSeconds(2).toNanos(), () -> testbed.dispatcher.sendValue(SIGNAL));
+    simulation.schedule(Duration.ofSeconds(3).toNanos(), heal);
+    long activationTick = resetRelay();
+    checkHistory();
+
+    SignalStatus status = testbed.dispatcher.drainValues().getLast();
+    assertThat(status.state()).isEqualTo(State.APPLIED);
+    assertThat(status.ticksByGroup().get("a-group")).isGreaterThan(activationTick);
+    assertThat(status.ticksByGroup().get("b-group")).isLessThan(activationTick);
+  }
+
+  @Test
+  void aResetConsumerHasTheValueAndDelaysNoCycleIfTheManagersFailAtItsActivation() {
+    sendValue(MAX_LATENCY);
+    upgradeRelay();
+    AtomicBoolean hasFailed = new AtomicBoolean();
+    dropMessages(
+        message -> {
+          if (message instanceof GatewayCommand.Activate && !hasFailed.getAndSet(true)) {
+            simulation.schedule(5_000_000, () -> fixture.crashNodes(NodeRole.MANAGER));
+            simulation.schedule(2_000_000_000, () -> fixture.startNodes(NodeRole.MANAGER));
+          }
+          return false;
+        });
+    resetRelay();
+
+    assertThat(hasFailed).isTrue();
+    checkHistory();
+    testbed.checkDeadlines(_ -> true);
+  }
+
+  @Test
+  void anActivationWaitsForNoWorkerWhoseAssignmentLacksInitialValues() {
+    fixture.applyNetwork(createPinnedNetwork(createRelay("a", 1), createRelay("b", 1, SIGNAL)));
+    sendValue(MAX_LATENCY);
+    fixture.applyNetwork(
+        createPinnedNetwork(createRelay("a", 2, SIGNAL), createRelay("b", 2, SIGNAL)));
+
+    checkHistory();
+  }
+
+  @Test
+  void aWorkerThatLacksTheInitialValuesDoesNotStep() {
+    sendValue(MAX_LATENCY);
+    upgradeRelay();
+    List<String> workers = testbed.getNames(NodeRole.WORKER);
+    List<String> managers = testbed.getNames(NodeRole.MANAGER);
+    var held = new ChangeRequest("held", createNetwork(1, "a", "b", "c"), null, true, "");
+    Function<OperatorService, CompletableFuture<? extends ChangeStatus>> submission =
+        service -> service.submitChange("operator", held);
+    testbed.waitUntil(
+        () -> testbed.callLeader(submission).state() == ChangeState.HELD,
+        () -> "the change is not held");
+    Runnable heal =
+        simulation
+            .getNetwork()
+            .addFilter((from, to, _) -> !managers.contains(from) || !workers.contains(to));
+    testbed.callLeader(service -> service.commitChange("operator", held.id()));
+    fixture.addActivation(createNetwork(1, "a", "b", "c"), testbed.awaitChange(submission));
+    fixture.runSeconds(1);
+    heal.run();
+    fixture.runSeconds(3);
+
+    checkHistory();
   }
 
   @Test
@@ -216,6 +330,21 @@ class SignalTest {
     checkHistory();
   }
 
+  private void upgradeRelay() {
+    fixture.applyNetwork(
+        createNetwork(1, "a", "b")
+            .withComponents(List.of(createRelay("a", 2, SIGNAL), createRelay("b", 1, SIGNAL))));
+  }
+
+  /** Reverts {@link #upgradeRelay} with a reset of the state, and returns the activation tick. */
+  private long resetRelay() {
+    var request = new RevertRequest("reset", fixture.activations.getLast().status().id(), true, "");
+    ChangeStatus status = testbed.awaitChange(service -> service.revertChange("operator", request));
+    fixture.addActivation(createNetwork(1, "a", "b"), status);
+    checker.expectReset("a-relay", status.activationTick());
+    return status.activationTick();
+  }
+
   private String listRefusals(Network network) {
     return testbed
         .<PlanReport>callLeader(service -> service.planChange(network))
@@ -239,9 +368,8 @@ class SignalTest {
   }
 
   private void checkHistory() {
-    HistoryChecker checker = new HistoryChecker(testbed.feed);
     fixture.runSeconds(1);
-    checker.expectSignals(testbed.drainSignals());
+    testbed.addSignalsTo(checker);
     fixture.runSeconds(1);
     checker.checkHistory(fixture.activations);
   }
@@ -258,6 +386,18 @@ class SignalTest {
         network.substations(),
         network.components(),
         List.of(new SignalSpec(SIGNAL, SignalSpec.Type.NUMBER)));
+  }
+
+  /** Each of {@code relays} has one replica, on a worker of its own. */
+  private static Network createPinnedNetwork(ComponentSpec... relays) {
+    return createNetwork(1, "a", "b")
+        .withComponents(
+            IntStream.range(0, relays.length)
+                .mapToObj(
+                    index ->
+                        new ComponentSpec(
+                            relays[index].definition(), 1, List.of("worker-" + index)))
+                .toList());
   }
 
   private static ComponentSpec createRelay(String substation, int version, String... signals) {

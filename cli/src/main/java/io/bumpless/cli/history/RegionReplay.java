@@ -168,6 +168,9 @@ final class RegionReplay implements AutoCloseable {
         interpreter.replaceState(
             name, interpreter.getInstance(name).createState().runToCompletion());
       }
+      if (version.firstTick() == tick) {
+        interpreter.getState(name).putHeldValues(version.initialValues());
+      }
     }
   }
 }

@@ -10,6 +10,7 @@ import io.bumpless.protocol.api.NetworkHistory.ComponentVersion;
 import io.bumpless.protocol.api.NetworkHistory.GroupVersion;
 import io.bumpless.protocol.api.StoredSnapshot;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -33,8 +34,8 @@ class ReplayStartTest {
           new Timing(20, 100_000, 40_000),
           0,
           List.of(
-              new ComponentVersion(1, RELAY, "first", true, 100, 500),
-              new ComponentVersion(2, RELAY, "import", false, 500, Long.MAX_VALUE)),
+              new ComponentVersion(1, RELAY, "first", true, 100, 500, Map.of()),
+              new ComponentVersion(2, RELAY, "import", false, 500, Long.MAX_VALUE, Map.of())),
           List.of(createGroup(1, 100, 500), createGroup(2, 500, Long.MAX_VALUE)));
   private static final List<StoredSnapshot> SNAPSHOTS =
       List.of(new StoredSnapshot("worker", 1, 300, 8), new StoredSnapshot("worker", 2, 600, 8));

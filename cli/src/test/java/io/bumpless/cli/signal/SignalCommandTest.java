@@ -7,10 +7,12 @@ import io.bumpless.cli.CommandResult;
 import io.bumpless.cli.ExitCode;
 import io.bumpless.cli.ExternalProgram;
 import io.bumpless.cli.InProcessCluster;
+import io.bumpless.model.SignalSpec;
 import io.bumpless.node.launch.ClusterSize;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -116,13 +118,16 @@ class SignalCommandTest {
     cluster.runCycles(2, "north");
     applyNetwork(NETWORK.replace("max: 90", "max: 60"));
     assertThat(sendSignal(2, "limit", "61")).contains("to 60");
+    cluster.runCycles(2, "north");
+    applyNetwork(NETWORK.replace("max: 90", "max: 60").replace("relay", "renamed-relay"));
     long lastTick = cluster.runCycles(2, "north").getLast().tick();
 
     InProcessCluster.waitUntil(
         () -> cluster.runCommand("explain", "north", lastTick).exitCode() == ExitCode.SUCCESS);
     cluster.runCommand("replay", "--from", firstTick, "--to", lastTick).assertExitCode(0);
-    assertThat(cluster.runCommand("explain", "north", lastTick).stdout())
-        .contains("limit -> relay");
+    byte[] payload = new SignalSpec("limit", SignalSpec.Type.NUMBER).encodeValue("55");
+    assertThat(cluster.runCommand("explain", "north", lastTick, "--outputs").stdout())
+        .contains("limit -> renamed-relay", HexFormat.of().formatHex(payload));
 
     Path backup = directory.resolve("backup");
     cluster.runCommand("backup", backup).assertExitCode(0);
@@ -130,13 +135,14 @@ class SignalCommandTest {
     cluster = new InProcessCluster(directory.resolve("restored"), SIZE);
     cluster.runCommand("restore", backup).assertExitCode(0);
     assertThat(cluster.runCommand("signal", "list").stdout()).containsPattern("to 60 +55 ");
-    InProcessCluster.waitUntil(
-        () -> cluster.runCommand("signal", "history").stdout().contains("for new consumers"));
+    Path stateFile = directory.resolve("relay.state");
+    cluster.runCommand("state", "export", "renamed-relay", stateFile).assertExitCode(0);
+    assertThat(Files.readAllBytes(stateFile)).containsSequence(payload);
   }
 
   private void applyNetwork(String text) throws IOException {
     Path network = Files.writeString(directory.resolve("network.yaml"), text);
-    cluster.applyNetwork(network);
+    cluster.runCommand("apply", network, "--yes", "--timeout=60").assertExitCode(0);
   }
 
   /** Returns both outputs of the command. */

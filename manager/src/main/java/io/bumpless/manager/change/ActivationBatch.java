@@ -12,7 +12,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -47,6 +49,12 @@ record ActivationBatch(List<Transition> transitions) {
       usedGroupIds.addAll(scope);
     }
     return batches;
+  }
+
+  /** Returns the changes before the first that {@code isReady} rejects, if there are any. */
+  Optional<ActivationBatch> selectPrefix(Predicate<Transition> isReady) {
+    List<Transition> prefix = transitions.stream().takeWhile(isReady).toList();
+    return prefix.isEmpty() ? Optional.empty() : Optional.of(new ActivationBatch(prefix));
   }
 
   GroupPlan getDecidingGroup(Deployment deployment) {

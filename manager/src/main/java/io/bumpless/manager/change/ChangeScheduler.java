@@ -28,6 +28,7 @@ public final class ChangeScheduler {
 
   private Map<String, ChangeDriver> driversById = new LinkedHashMap<>();
   private List<ActivationBatch> batches = List.of();
+  private List<ActivationBatch> requestedBatches = List.of();
   private boolean isYielding;
 
   public ChangeScheduler(LeaderContext context, PlanningService planning) {
@@ -45,7 +46,8 @@ public final class ChangeScheduler {
   public void advance(@Nullable Layout layout, boolean isMaintenanceWaiting) {
     ClusterState state = context.getState();
     isYielding = isMaintenanceWaiting && state.getChanges().getUnfinished().size() > 1;
-    if (!ActivationBatch.createAll(state.getCommittedTransitions()).equals(batches)) {
+    batches = ActivationBatch.createAll(state.getCommittedTransitions());
+    if (!selectReadyBatches().equals(requestedBatches)) {
       requestActivations();
     }
     Map<String, ChangeDriver> drivers = new LinkedHashMap<>();
@@ -66,8 +68,9 @@ public final class ChangeScheduler {
   /** Asks for the activation of the committed changes. */
   public void requestActivations() {
     batches = ActivationBatch.createAll(context.getState().getCommittedTransitions());
+    requestedBatches = selectReadyBatches();
     Deployment deployment = context.getState().getDesired().deployment();
-    for (ActivationBatch batch : batches) {
+    for (ActivationBatch batch : requestedBatches) {
       GatewayCommand.Activate request =
           batch.createRequest(batch.findMinimumTick(deployment, context.monitor()::observe));
       for (String gateway : batch.getDecidingGroup(deployment).gateways()) {
@@ -140,6 +143,22 @@ public final class ChangeScheduler {
 
   boolean isCurrent(ChangeDriver driver) {
     return driversById.containsValue(driver);
+  }
+
+  private List<ActivationBatch> selectReadyBatches() {
+    return batches.stream()
+        .flatMap(batch -> batch.selectPrefix(this::mayActivate).stream())
+        .toList();
+  }
+
+  private boolean mayActivate(Transition transition) {
+    return context
+        .getState()
+        .getSignals()
+        .getBarriers()
+        .findBarrier(transition.changeId())
+        .map(barrier -> InitialValueDelivery.isComplete(transition, barrier, context.monitor()))
+        .orElse(true);
   }
 
   private ChangeDriver createDriver(Change change) {

@@ -8,6 +8,7 @@ import io.bumpless.manager.state.Hosting;
 import io.bumpless.manager.state.Transition;
 import io.bumpless.model.ComponentProfile;
 import io.bumpless.model.ComponentSpec;
+import io.bumpless.model.SignalSpec;
 import io.bumpless.model.Timing;
 import io.bumpless.model.analysis.AnalysisCache;
 import io.bumpless.model.analysis.CostModel;
@@ -16,6 +17,7 @@ import io.bumpless.model.placement.Placement;
 import io.bumpless.model.plan.NetworkDiff;
 import io.bumpless.model.plan.NetworkGraph;
 import io.bumpless.protocol.GatewayAssignment;
+import io.bumpless.protocol.InitialValues;
 import io.bumpless.protocol.RateHistory;
 import io.bumpless.protocol.WorkerAssignment;
 import io.bumpless.protocol.api.PlanReport;
@@ -60,6 +62,9 @@ final class TransitionPlanner {
   /** The components that are added, edited or reset, in topological order. */
   private final List<ComponentSpec> edited;
 
+  /** The signals that can have a current value: neither events, nor redefined by this change. */
+  private final Set<String> valueSignalNames = new HashSet<>();
+
   TransitionPlanner(PlanRequest request, PlanningCache cache) {
     this.request = request;
     graph = cache.getGraph(request.network());
@@ -73,6 +78,12 @@ final class TransitionPlanner {
       }
     }
     edited = graph.sortTopologically(editedNames);
+    request.network().signals().stream()
+        .filter(signal -> signal.type() != SignalSpec.Type.EVENT)
+        .forEach(signal -> valueSignalNames.add(signal.name()));
+    request.diff().signals().stream()
+        .filter(NetworkDiff.SignalEdit::changesPayloadLayout)
+        .forEach(edit -> valueSignalNames.remove(edit.name()));
     streamIds =
         new StreamIds(
             request.desired(),
@@ -319,6 +330,7 @@ final class TransitionPlanner {
                 spec.definition(),
                 inputIds,
                 spec.definition().delayedInputs().stream().filter(graph::isHeld).toList(),
+                new InitialValues(listAwaitedSignals(spec, old), Map.of()),
                 computeRates(spec.name()))
             : null;
     return Optional.of(
@@ -330,6 +342,14 @@ final class TransitionPlanner {
             revision,
             isRevised && old != null && !request.profiles().containsKey(spec.name()),
             isRescheduled ? plannedFinishUs : 0));
+  }
+
+  /** Returns the signals of {@code spec} whose current value the state of {@code old} lacks. */
+  private List<String> listAwaitedSignals(ComponentSpec spec, @Nullable DeployedComponent old) {
+    List<String> heldNames = old == null ? List.of() : old.revisions().getLast().heldInputs();
+    return spec.definition().delayedInputs().stream()
+        .filter(name -> valueSignalNames.contains(name) && !heldNames.contains(name))
+        .toList();
   }
 
   /** Returns the rates of the component {@code name} once the change is applied. */

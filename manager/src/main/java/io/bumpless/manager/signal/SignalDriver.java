@@ -108,11 +108,12 @@ public final class SignalDriver {
   }
 
   private void sendNewOffers() {
-    for (PendingValue value : context.getState().getSignals().getPendingValues()) {
+    SignalLog log = context.getState().getSignals();
+    for (PendingValue value : log.getPendingValues()) {
       Map<String, List<SignalOffer>> offersByGateway = new TreeMap<>();
-      for (PendingValue.Attempt attempt : value.attempts()) {
-        if (sentOffers.add(attempt.offer())) {
-          addOffer(attempt.offer(), offersByGateway);
+      for (SignalOffer offer : log.streamSendableOffers(value).toList()) {
+        if (sentOffers.add(offer)) {
+          addOffer(offer, offersByGateway);
         }
       }
       offersByGateway.forEach(

@@ -6,14 +6,17 @@ import io.bumpless.manager.state.Deployment;
 import io.bumpless.manager.state.DesiredState;
 import io.bumpless.manager.state.LogEntry;
 import io.bumpless.manager.state.Transition;
+import io.bumpless.model.HeldValue;
 import io.bumpless.model.plan.NetworkDiff;
 import io.bumpless.protocol.SignalOffer;
 import io.bumpless.protocol.api.SignalStatus;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -33,8 +36,10 @@ public final class SignalLog {
       List<SignalStatus> statuses,
       List<PendingValue> pendingValues,
       List<CurrentValues.Entry> currentValues,
-      Map<String, Long> requiredTicksBySignal) {
-    public static final Snapshot EMPTY = new Snapshot(List.of(), List.of(), List.of(), Map.of());
+      Map<String, Long> requiredTicksBySignal,
+      List<ActivationBarrier> barriers) {
+    public static final Snapshot EMPTY =
+        new Snapshot(List.of(), List.of(), List.of(), Map.of(), List.of());
 
     /** Returns the part that another cluster can take over. */
     public Snapshot withoutPendingValues() {
@@ -42,7 +47,8 @@ public final class SignalLog {
           statuses.stream().filter(status -> status.state() != SignalStatus.State.PENDING).toList(),
           List.of(),
           currentValues,
-          Map.of());
+          Map.of(),
+          List.of());
     }
   }
 
@@ -52,10 +58,12 @@ public final class SignalLog {
   private final Map<SignalOffer, String> idsByOffer = new HashMap<>();
   private final SignalAudit audit;
   private final CurrentValues current;
+  private final ActivationBarriers barriers;
 
   public SignalLog(Snapshot snapshot) {
     audit = new SignalAudit(snapshot.statuses());
     current = new CurrentValues(snapshot.currentValues(), snapshot.requiredTicksBySignal());
+    barriers = new ActivationBarriers(snapshot.barriers());
     snapshot.pendingValues().forEach(this::putValue);
   }
 
@@ -64,7 +72,12 @@ public final class SignalLog {
         audit.listStatuses(),
         List.copyOf(pendingById.values()),
         current.listEntries(),
-        new TreeMap<>(current.getRequiredTicks()));
+        new TreeMap<>(current.getRequiredTicks()),
+        barriers.listBarriers());
+  }
+
+  public ActivationBarriers getBarriers() {
+    return barriers;
   }
 
   public SignalAudit getAudit() {
@@ -90,7 +103,8 @@ public final class SignalLog {
 
   /** Returns true if one of {@code cuts} would discard the record that answers an offer. */
   public boolean needsRecordsOf(List<LogEntry.Cut> cuts) {
-    return idsByOffer.keySet().stream()
+    return pendingById.values().stream()
+        .flatMap(this::streamSendableOffers)
         .anyMatch(
             offer ->
                 cuts.stream()
@@ -100,17 +114,33 @@ public final class SignalLog {
                                 && cut.groupIds().contains(offer.groupId())));
   }
 
+  /** Returns the unanswered offers of {@code value} that no {@link ActivationBarrier} withholds. */
+  Stream<SignalOffer> streamSendableOffers(PendingValue value) {
+    return value.attempts().stream()
+        .map(PendingValue.Attempt::offer)
+        .filter(offer -> !barriers.withholdsOffer(value.getSignal(), offer));
+  }
+
   /** Returns the signals whose current value is to be sealed again, for new consumers. */
   Stream<String> streamSignalsToRefresh() {
     return current.getRequiredTicks().keySet().stream().filter(this::needsRefresh);
+  }
+
+  /** Returns {@code desired}, with the initial values of {@code transition} if they are final. */
+  public DesiredState addCommit(long index, Transition transition, DesiredState desired) {
+    barriers.addBarrier(transition, this::streamOffers);
+    return barriers.addDueValues(index, desired, this::findNewestValue);
   }
 
   /** Call it with the deployment that ran before {@code transition}. */
   public void addActivation(
       Transition transition, Deployment running, NetworkDiff diff, long tick) {
     current.applyEdits(diff.signals());
-    CurrentValues.streamNewInputs(transition, running)
-        .filter(name -> current.findEntry(name) != null || hasPendingValue(name))
+    barriers.removeBarrier(transition.changeId());
+    CurrentValues.streamNewInputs(
+            transition,
+            running,
+            (signal, initial) -> hasPendingValue(signal) || current.differsFrom(signal, initial))
         .forEach(signal -> current.getRequiredTicks().merge(signal, tick, Math::max));
   }
 
@@ -148,8 +178,7 @@ public final class SignalLog {
       current.getRequiredTicks().remove(signal);
     } else {
       offerValue(
-          new LogEntry.SendSignal(
-              submission, requireNonNull(value.payload()), tick, entry.timeoutTicks()),
+          new LogEntry.SendSignal(submission, value.payload(), tick, entry.timeoutTicks()),
           value.originTick(),
           desired);
     }
@@ -160,6 +189,16 @@ public final class SignalLog {
     return current.getRequiredTicks().containsKey(signal)
         && current.findEntry(signal) != null
         && !hasPendingValue(signal);
+  }
+
+  /** Returns the newest value that has reached any consumer, even if others may still miss it. */
+  private Optional<HeldValue> findNewestValue(String signal) {
+    Stream<HeldValue> pending =
+        streamPendingValues(signal)
+            .filter(value -> !value.status().ticksByGroup().isEmpty())
+            .map(value -> new HeldValue(value.status().originTick(), value.payload()));
+    return Stream.concat(current.findNewestValue(signal).stream(), pending)
+        .max(Comparator.comparingLong(HeldValue::originTick));
   }
 
   private boolean hasPendingValue(String signal) {
@@ -190,7 +229,8 @@ public final class SignalLog {
     audit.dropExcess(submission.unixUs());
   }
 
-  public void settleOffers(LogEntry.SettleSignals entry, DesiredState desired) {
+  /** Returns {@code desired}, with the initial values that the answers make final. */
+  public DesiredState settleOffers(long index, LogEntry.SettleSignals entry, DesiredState desired) {
     // Hundreds of groups may miss one tick, and each digest takes a pass over all of them.
     Map<Retry, Boolean> verdicts = new HashMap<>();
     for (LogEntry.SignalAnswer answer : entry.answers()) {
@@ -210,6 +250,8 @@ public final class SignalLog {
                 : value.withOutcome(attempt, answer.outcome()));
       }
     }
+    barriers.retainOffers(idsByOffer::containsKey);
+    return barriers.addDueValues(index, desired, this::findNewestValue);
   }
 
   /** Returns the value of {@code offer}, or null if that is answered. */
@@ -245,9 +287,12 @@ public final class SignalLog {
     return remaining;
   }
 
+  private Stream<PendingValue> streamPendingValues(String signal) {
+    return pendingById.values().stream().filter(value -> value.getSignal().equals(signal));
+  }
+
   private Stream<SignalOffer> streamOffers(String signal) {
-    return pendingById.values().stream()
-        .filter(value -> value.getSignal().equals(signal))
+    return streamPendingValues(signal)
         .flatMap(value -> value.attempts().stream())
         .map(PendingValue.Attempt::offer);
   }

@@ -103,23 +103,25 @@ final class ChangeLifecycle {
             });
   }
 
-  void approveChange(LogEntry.Approve approval) {
+  void approveChange(long index, LogEntry.Approve approval) {
     Change change = changes.find(approval.changeId());
     Origin origin = approval.origin();
     if (change != null && change.state() == ChangeState.HELD && mayCommit(change, origin)) {
-      changes.update(
-          isNextToCommit(getTransition(change))
-              ? change.withCommit(origin, List.of())
-              : change.withState(ChangeState.PREPARING, origin));
+      if (isNextToCommit(getTransition(change))) {
+        recordCommit(index, change.withCommit(origin, List.of()));
+      } else {
+        changes.update(change.withState(ChangeState.PREPARING, origin));
+      }
     }
   }
 
-  void commitChange(LogEntry.Commit commit) {
+  void commitChange(long index, LogEntry.Commit commit) {
     findTransition(commit.epoch(), ChangeState.PREPARING, ChangeState.HELD)
         .filter(this::isNextToCommit)
         .map(state::getChange)
         .filter(change -> mayCommit(change, commit.origin()))
-        .ifPresent(change -> changes.update(change.withCommit(commit.origin(), commit.warnings())));
+        .ifPresent(
+            change -> recordCommit(index, change.withCommit(commit.origin(), commit.warnings())));
   }
 
   void applyChanges(long index, LogEntry.Apply batch) {
@@ -143,6 +145,12 @@ final class ChangeLifecycle {
         index,
         change.withState(isQueued ? ChangeState.REFUSED : ChangeState.ROLLED_BACK, abort.origin()),
         Change.Result.ofAbort(abort));
+  }
+
+  private void recordCommit(long index, Change committed) {
+    changes.update(committed);
+    state.setDesired(
+        state.getSignals().addCommit(index, getTransition(committed), state.getDesired()));
   }
 
   private void applyChange(long index, Transition transition, LogEntry.Apply apply) {

@@ -241,8 +241,8 @@ public final class ClusterState {
       case LogEntry.Defer(long epoch) -> lifecycle.deferChange(index, epoch);
       case LogEntry.Resume(long epoch) -> lifecycle.resumeChange(index, epoch);
       case LogEntry.Hold hold -> lifecycle.holdChange(hold);
-      case LogEntry.Approve approval -> lifecycle.approveChange(approval);
-      case LogEntry.Commit commit -> lifecycle.commitChange(commit);
+      case LogEntry.Approve approval -> lifecycle.approveChange(index, approval);
+      case LogEntry.Commit commit -> lifecycle.commitChange(index, commit);
       case LogEntry.Apply batch -> lifecycle.applyChanges(index, batch);
       case LogEntry.Abort abort -> lifecycle.abortChange(index, abort);
       case LogEntry.RecordOutage outage -> changes.addOutage(outage);
@@ -254,7 +254,8 @@ public final class ClusterState {
           setDesired(GroupMembers.applyEdits(index, desired, change, administration));
       case LogEntry.SendSignal sent -> signals.addValue(sent, desired);
       case LogEntry.RefreshSignal refresh -> signals.refreshValue(index, refresh, desired);
-      case LogEntry.SettleSignals answers -> signals.settleOffers(answers, desired);
+      case LogEntry.SettleSignals answers ->
+          setDesired(signals.settleOffers(index, answers, desired));
       case LogEntry.AddImport addition -> setDesired(imports.addImport(index, desired, addition));
       case LogEntry.DeleteImport deletion ->
           setDesired(imports.deleteImport(index, desired, deletion, changes.getUnfinished()));

@@ -171,6 +171,21 @@ public record DesiredState(
         .withOrder(index, endedGroups, order -> order.append(transition));
   }
 
+  /** Puts {@code replacement} in the position of the transition with the same epoch. */
+  public DesiredState replaceTransition(long index, Transition replacement) {
+    return new DesiredState(
+        index,
+        deployment,
+        transitions.stream()
+            .map(each -> each.epoch() == replacement.epoch() ? replacement : each)
+            .toList(),
+        lastEpoch,
+        nextId,
+        endedGroups,
+        drainedNodes,
+        savedStates);
+  }
+
   /** Lets the successors of the uncommitted {@code transition} go first. */
   DesiredState withDeferral(long index, Transition transition) {
     return withOrder(index, endedGroups, order -> order.defer(transition));

@@ -7,6 +7,7 @@ import io.bumpless.protocol.api.NetworkHistory.ComponentVersion;
 import io.bumpless.protocol.api.NetworkHistory.GroupVersion;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -75,7 +76,8 @@ final class HistoryRecorder {
                 "",
                 false,
                 tick,
-                Long.MAX_VALUE));
+                Long.MAX_VALUE,
+                Collections.emptySortedMap()));
       }
     }
     List<GroupVersion> groups = new ArrayList<>(history.groups());
@@ -119,7 +121,8 @@ final class HistoryRecorder {
                   transition.changeId(),
                   startsFromInitialState.test(edit.streamId()),
                   tick,
-                  Long.MAX_VALUE));
+                  Long.MAX_VALUE,
+                  edit.revision().initialValues().valuesBySignal()));
         }
       }
     }

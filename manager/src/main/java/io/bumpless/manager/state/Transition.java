@@ -2,17 +2,22 @@ package io.bumpless.manager.state;
 
 import io.bumpless.model.ComponentProfile;
 import io.bumpless.model.ComponentSpec;
+import io.bumpless.model.HeldValue;
 import io.bumpless.model.Since;
 import io.bumpless.model.Timing;
 import io.bumpless.protocol.Epoch;
 import io.bumpless.protocol.GatewayAssignment;
+import io.bumpless.protocol.InitialValues;
 import io.bumpless.protocol.WorkerAssignment;
 import io.bumpless.protocol.api.ChangeStatus;
 import io.bumpless.protocol.codec.Removed;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,7 +88,7 @@ public record Transition(
               || !running.revisions().getLast().inputStreamIds().equals(revision.inputStreamIds()));
     }
 
-    private Edit withEpoch(long epoch) {
+    private Edit mapRevision(UnaryOperator<WorkerAssignment.Revision> mapper) {
       return revision == null
           ? this
           : new Edit(
@@ -91,7 +96,7 @@ public record Transition(
               spec,
               profile,
               targets,
-              revision.withEpoch(epoch),
+              mapper.apply(revision),
               isRewiredOnly,
               plannedFinishUs);
     }
@@ -138,7 +143,7 @@ public record Transition(
         changeId,
         newEpoch,
         timing,
-        newEpoch == epoch ? edits : edits.stream().map(edit -> edit.withEpoch(newEpoch)).toList(),
+        newEpoch == epoch ? edits : mapRevisions(revision -> revision.withEpoch(newEpoch)),
         newGroups,
         newRehearsedIds,
         nextId,
@@ -147,6 +152,38 @@ public record Transition(
         regionNames,
         preparedEpoch,
         newScope);
+  }
+
+  /** Returns the signals whose {@link InitialValues} are not determined yet. */
+  public List<String> listAwaitedSignals() {
+    return edits.stream()
+        .flatMap(edit -> Stream.ofNullable(edit.revision()))
+        .flatMap(revision -> revision.initialValues().awaitedSignals().stream())
+        .distinct()
+        .toList();
+  }
+
+  /** Returns this with the initial values of each revision taken from {@code valuesBySignal}. */
+  public Transition withInitialValues(Map<String, HeldValue> valuesBySignal) {
+    return new Transition(
+        changeId,
+        epoch,
+        timing,
+        mapRevisions(
+            revision ->
+                revision.withInitialValues(revision.initialValues().determineFrom(valuesBySignal))),
+        groups,
+        rehearsedStreamIds,
+        nextId,
+        timeoutUs,
+        baseEpoch,
+        regionNames,
+        preparedEpoch,
+        scope);
+  }
+
+  private List<Edit> mapRevisions(UnaryOperator<WorkerAssignment.Revision> mapper) {
+    return edits.stream().map(edit -> edit.mapRevision(mapper)).toList();
   }
 
   private List<Integer> listScopeGroupIds() {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.ComponentSpec;
+import io.bumpless.model.HeldValue;
 import io.bumpless.model.Network;
 import io.bumpless.model.SignalSpec;
 import io.bumpless.model.Since;
@@ -15,6 +16,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntFunction;
@@ -36,6 +38,7 @@ public record NetworkHistory(
    *
    * @param streamId equal for the versions that pass one state on
    * @param startsFromInitialState false if it continues a predecessor's state or a saved one
+   * @param initialValues by signal, what replaces the held value at {@code firstTick}
    */
   public record ComponentVersion(
       int streamId,
@@ -43,10 +46,17 @@ public record NetworkHistory(
       String changeId,
       boolean startsFromInitialState,
       long firstTick,
-      long endTick) {
+      long endTick,
+      @Since(4) Map<String, HeldValue> initialValues) {
+
+    /** The JSON of an earlier release has no initial values. */
+    public ComponentVersion {
+      initialValues = Objects.requireNonNullElse(initialValues, Map.of());
+    }
+
     public ComponentVersion withEndTick(long tick) {
       return new ComponentVersion(
-          streamId, definition, changeId, startsFromInitialState, firstTick, tick);
+          streamId, definition, changeId, startsFromInitialState, firstTick, tick, initialValues);
     }
   }
 

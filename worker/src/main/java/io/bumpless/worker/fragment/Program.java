@@ -108,8 +108,7 @@ final class Program implements Runnable {
       wcetsNs[step] = 1000 * instances[step].getDefinition().wcetUs();
       forcedFailureTicks[step] = revision.getForcedFailureTick();
       if (!revision.getHeldInputs().isEmpty() || !states[step].getHeldValues().isEmpty()) {
-        heldInputs[step] =
-            new HeldInputs(instances[step].getDefinition(), Set.copyOf(revision.getHeldInputs()));
+        heldInputs[step] = createHeldInputs(revision);
       }
       replica.getHistory().continueIn(history, step);
       statistics.addReplica(step, replica.getStatistics(), instances[step], revision.getEpoch());
@@ -283,6 +282,17 @@ final class Program implements Runnable {
       history.addStep(step, tick, state.getHistoryHash(), buffers.inputHashes);
     }
     outputs.addValue(output, previousHash, state.getHistoryHash(), provenance);
+  }
+
+  private static HeldInputs createHeldInputs(ReplicaRevision revision) {
+    HeldInputs held =
+        new HeldInputs(
+            requireNonNull(revision.getInstance()).getDefinition(),
+            Set.copyOf(revision.getHeldInputs()));
+    held.setInitialValues(
+        revision.getReplica().getRevisions().getActivationTick(revision),
+        revision.getInitialValues().valuesBySignal());
+    return held;
   }
 
   private static boolean isStepDue(ComponentDefinition definition, long tick, Value[] inputs) {

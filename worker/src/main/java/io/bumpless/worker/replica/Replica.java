@@ -130,7 +130,11 @@ public final class Replica {
    */
   public boolean enterRevision(ReplicaRevision revision, long tick) {
     startIfActivated();
-    if (state == null || isStepping() || getNextTick() != tick || revision.getInstance() == null) {
+    if (state == null
+        || isStepping()
+        || getNextTick() != tick
+        || revision.getInstance() == null
+        || !revision.getInitialValues().isDetermined()) {
       return false;
     }
     if (revisions.isHandoffComplete(revision)) {

@@ -7,6 +7,7 @@ import io.bumpless.engine.loader.ClassScope;
 import io.bumpless.model.ComponentDefinition;
 import io.bumpless.model.Provenance;
 import io.bumpless.model.Timing;
+import io.bumpless.protocol.InitialValues;
 import io.bumpless.protocol.WorkerAssignment;
 import io.bumpless.worker.code.Outcome;
 import java.util.List;
@@ -48,6 +49,10 @@ public final class ReplicaRevision {
 
   public List<String> getHeldInputs() {
     return plan.heldInputs();
+  }
+
+  public InitialValues getInitialValues() {
+    return plan.initialValues();
   }
 
   /** Returns null if this revision removes the component. */

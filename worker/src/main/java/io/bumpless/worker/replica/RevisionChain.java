@@ -81,6 +81,11 @@ public final class RevisionChain {
         : Epoch.NOT_ACTIVATED;
   }
 
+  /** Returns {@link Epoch#NOT_ACTIVATED} until this worker knows the tick. */
+  public long getActivationTick(ReplicaRevision revision) {
+    return services.epochs().getActivationTick(revision.getEpoch());
+  }
+
   /** Returns the activation tick of the first revision, or {@link Epoch#NOT_ACTIVATED}. */
   long getFirstTick() {
     return getActivationTick(revisions.getFirst());
@@ -180,10 +185,6 @@ public final class RevisionChain {
   void handleFreedState() {
     cancelHandoff();
     current = null;
-  }
-
-  private long getActivationTick(ReplicaRevision revision) {
-    return services.epochs().getActivationTick(revision.getEpoch());
   }
 
   private void cancelHandoff() {
