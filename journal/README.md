@@ -150,6 +150,7 @@ rig scenarios that are not in this repository, and "the checker" is a verifier o
 - [Where the time goes at full size, with hedged frames and leaderless sealing](full-size-after-hedging.md)
 - [Where the time goes at full size, when work leaves slow machines](full-size-with-relocation.md)
 - [Where the time goes at full size, with spare gateways](full-size-with-spare-gateways.md)
+- [Where the time goes at full size, before the release](full-size-before-the-release.md)
 
 ## Measurements on one machine
 
@@ -488,6 +489,7 @@ rig scenarios that are not in this repository, and "the checker" is a verifier o
 - [Bug 563: an absent output hid an older one](bug-556-late-slow-outputs.md#bug-563)
 - [Bug 580: a change waited for gateways that had left its groups](bug-580-change-waits-for-former-gateways.md)
 - [Bug 581: a quorum was lowered while the other replicas were starting](bug-581-quorum-lowered-while-replicas-start.md)
+- [Bug 582: admission counts no packets](national-grid.md#what-stands-in-the-way)
 - [Bug 640: the first ticks wait for a lost site](lost-site.md#measurements)
 - [Bug 641: the Python client learns of no new gateway](cluster-file-distribution.md)
 - [Bug 642: a slow copy of a state is repeated](recovery-time.md)
