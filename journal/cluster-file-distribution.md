@@ -28,9 +28,21 @@ The file now keeps the entries of removed nodes, and the leader treats them as l
 A model that replaced every machine of a loaded cluster missed no cycle, but found two losses. Removing gateways one by one deleted the history of removed groups, because only running groups moved (bug 551); `EndedGroupPlanner` now moves
 those too, and a drained gateway counts them as its work. And a client that restarted after all three of its gateways were replaced knew no address, because it kept the newer file only in memory (bug 552).
 
+## The Python client (bug 641)
+
+It knew only the gateways of its constructor, and missed every cycle once its group had moved to others. The obstacle was that Python's standard library verifies a signature only within a TLS handshake.
+
+| option | consequence |
+| --- | --- |
+| Trust the gateway that sends the file | One stolen gateway key could remove the other gateways, or revoke them, at every client |
+| Depend on `cryptography`, or run `openssl` | The client would no longer run wherever Python does |
+| Verify ECDSA in Python (chosen) | About 40 lines. It handles no secret, so its timing does not matter, and it runs in a thread |
+
+The constructor takes addresses and no file, so the client cannot tell which revision they are from, or whether an administrator has edited them. It therefore keeps a given address beside the signed one, and tries both.
+That is safe because TLS authenticates the gateway.
+
 ## Open
 
-- The Python client does not take part, and `safe-to-stop` does not know which gateways a client reaches (bug 641). Python's standard library cannot verify the file's signature,
-  and the messages belong to the node protocol. `test_continues_after_its_group_has_moved_to_added_gateways` is expected to fail.
+- `safe-to-stop` does not know which gateways a client reaches. A client that is offline while all its gateways are replaced needs new addresses.
 - Two copies of the authority's directory can each sign another file with the same revision. Nothing detects that.
 - Nothing was measured on many machines.

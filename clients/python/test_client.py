@@ -38,7 +38,6 @@ class LocationTest(unittest.TestCase):
     def test_counts_no_unreachable_gateway(self) -> None:
         self.check_location_reset(removed_gateway_count=3)
 
-    @unittest.expectedFailure  # Bug 641: the client knows only the gateways of its constructor.
     def test_continues_after_its_group_has_moved_to_added_gateways(self) -> None:
         self.enterContext(mock.patch("bumpless.client.Credential"))
         client = SubstationClient("sub-1", {"gateway-0": ("", 0)}, Path(), Listener(), rate_hz=RATE_HZ, deadline_ms=100)

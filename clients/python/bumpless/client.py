@@ -12,9 +12,11 @@ from pathlib import Path
 from typing import Callable, NamedTuple
 
 from . import wire
+from .cluster_file_store import ClusterFileStore
 from .connection import BULK, CYCLE, Connection, Probe, logger
 from .credential import Credential
 from .fail_safe import FailSafeCounter
+from .gateway_pool import GatewayPool
 from .rotation import follow_credential
 
 SWEEP_INTERVAL_S = 0.25
@@ -136,14 +138,11 @@ class SubstationClient:
         deadline_ms: float,
         fail_safe_miss_count: int = 3,
     ) -> None:
-        """`gateways` has the host and port of every gateway. `deadline_ms` applies until one answers."""
+        """`gateways` has hosts and ports, and those tell the client of the others. `deadline_ms` applies until one answers."""
         self._substation = substation
         self._credential = Credential(credential_directory)
-        self._connections = {
-            (gateway, traffic_class): Connection(gateway, address, traffic_class, self._credential)
-            for gateway, address in gateways.items()
-            for traffic_class in (CYCLE, BULK)
-        }
+        self._pool = GatewayPool(gateways, self._credential, ClusterFileStore(credential_directory))
+        self._connections = self._pool.connections
         self._listener = _GuardedListener(listener)
         self._rate_hz = rate_hz
         self._deadline_us = self._previous_deadline_us = int(deadline_ms * 1000)
@@ -185,8 +184,7 @@ class SubstationClient:
 
     async def serve_forever(self) -> None:
         async with asyncio.TaskGroup() as tasks:
-            for connection in self._connections.values():
-                tasks.create_task(connection.receive_replies(self._instance_id, self._handle_reply))
+            tasks.create_task(self._pool.serve_forever(self._instance_id, self._handle_reply))
             probe = Probe(CYCLE, (wire.LOCATE, [self._substation]), wire.LOCATIONS, f"substation={self._substation}")
             tasks.create_task(follow_credential(self._credential, self._connections.values(), self._instance_id, probe))
             tasks.create_task(self._watch_commands())
@@ -234,7 +232,8 @@ class SubstationClient:
         return self.get_elapsed_us(tick) > deadline_us
 
     def _get_connections(self, group_id: int | None, traffic_class: int) -> list[Connection]:
-        return [self._connections[gateway, traffic_class] for gateway in self._gateways_by_group_id.get(group_id, [])]
+        keys = ((gateway, traffic_class) for gateway in self._gateways_by_group_id.get(group_id, []))
+        return [self._connections[key] for key in keys if key in self._connections]
 
     def _handle_reply(self, connection: Connection, reader: wire.Reader) -> None:
         match reader.read_integer(), reader.read_integer():
@@ -247,6 +246,8 @@ class SubstationClient:
                 connection.send_request(wire.PONG, self._session_id)
             case wire.REPLY, wire.LOCATIONS:
                 self._handle_locations(reader)
+            case wire.CLUSTER_FILE, wire.FILES:
+                self._pool.handle_files(connection, reader)
             case wire.REPLY, wire.REJECTED:
                 logger.error("%s rejected a request: %s", connection.gateway, reader.read_bytes().decode())
 
@@ -273,14 +274,14 @@ class SubstationClient:
 
     def _reset_location_version_after_restart(self, sender: str) -> None:
         """If most gateways have reconnected at once, the cluster may have restarted from data with lower versions."""
-        counts = {gateway: self._connections[gateway, CYCLE].connection_count for gateway in self._initial_connection_counts}
-        reconnected_count = sum(counts[gateway] > count for gateway, count in self._initial_connection_counts.items())
+        counts = {each.gateway: each.connection_count for each in self._connections.values() if each.traffic_class == CYCLE}
+        reconnected_count = sum(count > self._initial_connection_counts.get(gateway, 1) for gateway, count in counts.items())
         # Gateways that are unreachable do not count, because they may have left the cluster.
         open_count = sum(self._connections[gateway, CYCLE].is_open() for gateway in counts)
         if reconnected_count >= min(2, len(counts)) and 2 * reconnected_count > open_count:
             self._initial_connection_counts = counts
             self._location_version = 0
-        elif counts.get(sender) == self._initial_connection_counts.get(sender):
+        elif counts.get(sender) == self._initial_connection_counts.get(sender, 1):
             # A gateway that has kept its connection shows that the others restarted on their own.
             self._initial_connection_counts = counts
 
@@ -293,10 +294,8 @@ class SubstationClient:
         if group_count:
             self._group_id, gateways = reader.read_integer(), reader.read_strings()
             if missing := [gateway for gateway in gateways if (gateway, CYCLE) not in self._connections]:
-                if missing == gateways:
-                    raise ValueError(f"gateways has no address for {missing}")
-                logger.warning("gateways has no address for %s; using the group's other gateways", missing)
-            self._gateways_by_group_id[self._group_id] = [gateway for gateway in gateways if gateway not in missing]
+                logger.warning("no address is known for %s; waiting for a newer cluster file from a gateway", missing)
+            self._gateways_by_group_id[self._group_id] = gateways
         for connection in self._get_connections(self._group_id, CYCLE):
             self._send_attach(connection)
 
@@ -424,6 +423,7 @@ class SubstationClient:
             key, ticks = next(iter(self._unresolved_ticks.items()))
             self._unresolved_ticks.move_to_end(key)
             group_id = key[0]
-            random.choice(self._get_connections(group_id, BULK)).send_request(
-                wire.READ_CYCLES, self._session_id, min(ticks), max(ticks) + 1, [(group_id, group_id, self._substation)]
-            )
+            if connections := self._get_connections(group_id, BULK):
+                random.choice(connections).send_request(
+                    wire.READ_CYCLES, self._session_id, min(ticks), max(ticks) + 1, [(group_id, group_id, self._substation)]
+                )

@@ -38,7 +38,10 @@ class Connection:
         self.gateway = gateway
         self.traffic_class = traffic_class
         self.connection_count = 0
-        self._address = Address(*address)
+        self._given_address = Address(*address)
+        self._newest_address = address
+        # The first is in use, and a failure moves it to the end.
+        self._addresses = [self._given_address]
         self._credential = credential
         self._writer: asyncio.StreamWriter | None = None
         self._refused_context: ssl.SSLContext | None = None
@@ -54,13 +57,27 @@ class Connection:
             self._replacement.add_done_callback(lambda _: writer.transport.abort())
         return True
 
+    def set_signed_address(self, address: tuple[str, int]) -> None:
+        """Add the address of a replaced gateway. The given one stays, because it may be the only one that this machine reaches."""
+        if address != self._newest_address:
+            self._newest_address = address
+            self._addresses = [Address(*address), self._given_address]
+
+    def close_if_revoked(self) -> None:
+        certificate = self._writer and self._writer.get_extra_info("peercert")
+        if certificate and self._credential.is_revoked(certificate):
+            self._writer.transport.abort()
+
     def is_open(self) -> bool:
         return self._writer is not None
 
     def send_request(self, tag: int, *fields: object) -> None:
-        """Send a request, or drop it while the connection is down or slow."""
+        self.send_message((wire.REQUEST, tag, *fields))
+
+    def send_message(self, message: tuple) -> None:
+        """Send a family, a tag and its fields, or drop them while the connection is down or slow."""
         if self._writer and self._writer.transport.get_write_buffer_size() < MAX_QUEUE_BYTES:
-            self._writer.write(self._encode_request(tag, *fields))
+            self._writer.write(self._encode_frame(message))
 
     async def receive_replies(self, instance_id: int, handle_reply: Callable[[Connection, wire.Reader], None]) -> None:
         """Keep the connection open and pass on its replies, until the task is cancelled."""
@@ -95,13 +112,18 @@ class Connection:
 
     async def _open_streams(self, instance_id: int) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
         """Open a connection, and send all further requests on it."""
-        async with asyncio.timeout(TIMEOUT_S):
-            reader, writer = await self._address.open_connection()
-            try:
-                await self._exchange_hellos(reader, writer, instance_id, self._credential.context)
-            except BaseException:
-                writer.transport.abort()
-                raise
+        address = self._addresses[0]
+        try:
+            async with asyncio.timeout(TIMEOUT_S):
+                reader, writer = await address.open_connection()
+                try:
+                    await self._exchange_hellos(reader, writer, instance_id, self._credential.context)
+                except BaseException:
+                    writer.transport.abort()
+                    raise
+        except (OSError, EOFError):
+            self._addresses.sort(key=lambda each: each is address)
+            raise
         self._writer = writer
         return reader, writer
 
@@ -110,9 +132,9 @@ class Connection:
         writer = None
         try:
             async with asyncio.timeout(TIMEOUT_S):
-                reader, writer = await self._address.open_connection()
+                reader, writer = await self._addresses[0].open_connection()
                 await self._exchange_hellos(reader, writer, secrets.randbits(63), context)
-                writer.write(self._encode_request(*probe.request))
+                writer.write(self._encode_frame((wire.REQUEST, *probe.request)))
                 while not (body := await self._read_frame(reader)):
                     pass
             if not body.startswith(wire.encode_value((wire.REPLY, probe.reply_tag))):
@@ -141,8 +163,8 @@ class Connection:
             raise ConnectionError(f"the gateway has protocol version {version}; this client has {PROTOCOL_VERSION}")
 
     @staticmethod
-    def _encode_request(tag: int, *fields: object) -> bytes:
-        body = wire.encode_value((wire.REQUEST, tag, *fields))
+    def _encode_frame(message: tuple) -> bytes:
+        body = wire.encode_value(message)
         return struct.pack(">I", len(body)) + body
 
     @staticmethod

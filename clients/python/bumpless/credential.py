@@ -2,37 +2,23 @@
 
 from __future__ import annotations
 
-import base64
-import io
 import logging
-import re
 import ssl
 from pathlib import Path
 
+from . import der
+
 logger = logging.getLogger("bumpless")
-DER_SEQUENCE = 0x30
-
-
-def _split_der(content: bytes) -> list[tuple[int, bytes]]:
-    """Return the tag and content of each DER element in `content`."""
-    elements, stream = [], io.BytesIO(content)
-    while header := stream.read(2):
-        tag, length = header
-        if length & 0x80:
-            length = int.from_bytes(stream.read(length & 0x7F))
-        elements.append((tag, stream.read(length)))
-    return elements
 
 
 def parse_revoked_serials(pem: bytes) -> set[int]:
-    """Return the serial numbers in the X.509 revocation lists of `pem`, which OpenSSL has parsed."""
+    """Return the serial numbers in the X.509 revocation lists of `pem`, whose signatures it does not verify."""
     serials = set()
-    for text in re.findall(rb"-----BEGIN X509 CRL-----(.*?)-----END", pem, re.DOTALL):
-        signed_list = _split_der(base64.b64decode(text))[0][1]
-        fields = _split_der(_split_der(signed_list)[0][1])
+    for encoding in der.decode_pem(pem, b"X509 CRL"):
+        fields = der.split_elements(der.split_sequence(encoding)[0].content)
         # The first two sequences are the signature algorithm and the issuer.
-        for entries in [content for tag, content in fields if tag == DER_SEQUENCE][2:]:
-            serials.update(int.from_bytes(_split_der(entry)[0][1]) for _, entry in _split_der(entries))
+        for entries in [field.content for field in fields if field.tag == der.SEQUENCE][2:]:
+            serials.update(int.from_bytes(der.split_sequence(entry.encoding)[0].content) for entry in der.split_elements(entries))
     return serials
 
 
@@ -46,9 +32,12 @@ class Credential:
         self.revoked_serials = self._candidate_serials = parse_revoked_serials(self._contents[-1] or b"")
         self.candidate: ssl.SSLContext | None = None
 
+    def is_revoked(self, certificate: dict) -> bool:
+        return int(certificate["serialNumber"], 16) in self.revoked_serials
+
     def check_peer(self, certificate: dict, kind: str, name: str) -> None:
         """Raise `ConnectionError` unless the verified `certificate` is a valid one of that node."""
-        if int(certificate["serialNumber"], 16) in self.revoked_serials:
+        if self.is_revoked(certificate):
             raise ConnectionError(f"the peer's certificate with serial={certificate['serialNumber']} is revoked")
         subject = dict(attribute for (attribute,) in certificate["subject"])
         if subject != {"organizationalUnitName": kind, "commonName": name}:

@@ -97,7 +97,46 @@ class PythonClientTest {
 
     Files.delete(
         getClusterDirectory().getCredentialDirectory("sub-1").resolveSibling("revocations.pem"));
+    InProcessCluster.waitUntil(
+        () -> {
+          String errors = Files.readString(getErrorFile());
+          return errors.lastIndexOf("is revoked") > errors.lastIndexOf("certificate revoked");
+        });
+  }
+
+  @Test
+  void followsAddedReplacedAndRemovedGatewaysAlsoAfterARestart() throws Exception {
+    startCluster();
+    List<String> arguments = createClientArguments(100 * TICK_COUNT, copyCredential());
+    Process client = startPython(arguments);
+    waitForAcceptedInput(Duration.ZERO);
+
+    runCommand("node", "add", "gateway", "added");
+    runCommand("node", "start", "added");
+    runCommand("node", "remove", "gateway-0", "--timeout=120");
+    runCommand("node", "stop", "gateway-0");
+    stopWhenSafe("gateway-1");
+    String newHost = getClusterDirectory().readCluster().getMember("gateway-1").host() + "0";
+    runCommand("node", "replace", "gateway-1", "--host=" + newHost);
+    runCommand("node", "start", "gateway-1");
+    stopWhenSafe("gateway-2");
+    waitForAcceptedInput(Duration.ZERO);
+
+    client.destroyForcibly().waitFor();
+    startPython(arguments);
+    waitForAcceptedInput(Duration.ZERO);
+  }
+
+  @Test
+  void closesItsConnectionsOnceAGatewayPassesOnARevocation() throws Exception {
+    startCluster();
+    startPython(createClientArguments(100 * TICK_COUNT, copyCredential()));
+    waitForAcceptedInput(Duration.ZERO);
+
+    runCommand("credential", "revoke", "gateway-0");
+
     InProcessCluster.waitUntil(() -> Files.readString(getErrorFile()).contains("is revoked"));
+    waitForAcceptedInput(Duration.ZERO);
   }
 
   @Test
@@ -172,15 +211,39 @@ class PythonClientTest {
     assertThat(explanation.at("/change/epoch")).isEqualTo(result.at("/command/epoch"));
   }
 
+  private void stopWhenSafe(String node) throws Exception {
+    String clusterOption = "--cluster=" + getClusterDirectory().path();
+    InProcessCluster.waitUntil(
+        () ->
+            CommandResult.runCommand("node", "safe-to-stop", node, clusterOption).exitCode()
+                == ExitCode.SUCCESS);
+    runCommand("node", "stop", node);
+  }
+
+  /** Returns a credential directory that no command updates, as on a substation's machine. */
+  private Path copyCredential() throws IOException {
+    Path copy = Files.createDirectories(temporaryDirectory.resolve("substation/sub-1"));
+    for (String name : List.of("authority.pem", "certificate.pem", "key.pem")) {
+      Files.copy(
+          getClusterDirectory().getCredentialDirectory("sub-1").resolve(name), copy.resolve(name));
+    }
+    return copy;
+  }
+
   private Process startClient(int tickCount) throws IOException {
-    ClusterDirectory directory = getClusterDirectory();
+    return startPython(
+        createClientArguments(tickCount, getClusterDirectory().getCredentialDirectory("sub-1")));
+  }
+
+  private List<String> createClientArguments(int tickCount, Path credentialDirectory)
+      throws IOException {
     List<String> arguments =
         new ArrayList<>(List.of("send_inputs.py", "--ticks=" + tickCount, "sub-1"));
-    arguments.add(directory.getCredentialDirectory("sub-1").toString());
-    for (Member gateway : directory.readCluster().getMembers(NodeRole.GATEWAY)) {
+    arguments.add(credentialDirectory.toString());
+    for (Member gateway : getClusterDirectory().readCluster().getMembers(NodeRole.GATEWAY)) {
       arguments.add(gateway.name() + "=" + gateway.host() + ":" + gateway.port());
     }
-    return startPython(arguments);
+    return arguments;
   }
 
   private Process startPython(List<String> arguments) throws IOException {
