@@ -1,11 +1,17 @@
 package io.bumpless.stream;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
+
 /**
- * Consecutive frames in one ring buffer, so that retaining them creates no objects. A view of a
- * frame stays valid until that frame is discarded.
+ * Consecutive frames in reused chunks, so that retaining them creates no object for each, and
+ * growing copies none. A view of a frame stays valid until that frame is discarded.
  */
 public final class FrameLog implements FrameSource {
   private static final long[] NO_ENTRIES = {};
+
+  /** A chunk is larger only if it would not hold two frames. */
+  private static final int MAX_CHUNK_BYTES = 64 << 10;
 
   // The index has these words for each frame.
   private static final int END_TICK = 0;
@@ -13,8 +19,17 @@ public final class FrameLog implements FrameSource {
   private static final int OFFSET_AND_SIZE = 2;
   private static final int ENTRY_WORDS = 3;
 
+  /** It is free once the frames before {@code endTick} are discarded. */
+  private record FullChunk(byte[] bytes, long endTick) {}
+
+  /** Ordered by their ticks. */
+  private final Deque<FullChunk> fullChunks = new ArrayDeque<>(0);
+
+  /** Holds the frames from {@link #openChunkFirstTick} on, which include the newest. */
+  private byte[] openChunk = Frame.NO_BYTES;
+
+  private long openChunkFirstTick;
   private long[] entries = NO_ENTRIES;
-  private byte[] bytes = Frame.NO_BYTES;
   private int entryCapacity;
   private int headIndex;
   private int frameCount;
@@ -49,7 +64,7 @@ public final class FrameLog implements FrameSource {
     }
     int entry = getEntry(findFrameIndex(tick));
     target.setHeader(tick, entries[entry + END_TICK], entries[entry + EPOCH]);
-    target.wrapBody(bytes, getOffset(entry), getSize(entry), slotCount);
+    target.wrapBody(findChunk(tick), getOffset(entry), getSize(entry), slotCount);
     return true;
   }
 
@@ -59,7 +74,7 @@ public final class FrameLog implements FrameSource {
       growIndex();
     }
     int offset = allocateBytes(frame.sizeBytes);
-    System.arraycopy(frame.bytes, frame.offset, bytes, offset, frame.sizeBytes);
+    System.arraycopy(frame.bytes, frame.offset, openChunk, offset, frame.sizeBytes);
     int entry = getEntry(frameCount++);
     entries[entry + END_TICK] = frame.endTick;
     entries[entry + EPOCH] = frame.epoch;
@@ -107,13 +122,39 @@ public final class FrameLog implements FrameSource {
     sizeBytes = 0;
     firstTick = tick;
     endTick = tick;
+    openChunkFirstTick = tick;
+    fullChunks.clear();
   }
 
-  /** Frees most of a buffer that a past backlog has enlarged. */
+  /** Drops the free chunks that a past backlog has left. */
   public void trimCapacity() {
-    if (bytes.length > (64 << 10) + 8L * sizeBytes) {
-      resizeBuffer(2 * sizeBytes);
+    if (countCapacityBytes() > MAX_CHUNK_BYTES + 8L * sizeBytes) {
+      while (isOldestChunkFree()) {
+        fullChunks.removeFirst();
+      }
+      if (frameCount == 0) {
+        openChunk = Frame.NO_BYTES;
+      }
     }
+  }
+
+  long countCapacityBytes() {
+    long capacityBytes = openChunk.length;
+    for (FullChunk chunk : fullChunks) {
+      capacityBytes += chunk.bytes.length;
+    }
+    return capacityBytes;
+  }
+
+  private byte[] findChunk(long tick) {
+    if (tick < openChunkFirstTick) {
+      for (FullChunk chunk : fullChunks) {
+        if (tick < chunk.endTick) {
+          return chunk.bytes;
+        }
+      }
+    }
+    return openChunk;
   }
 
   private int findFrameIndex(long tick) {
@@ -131,37 +172,32 @@ public final class FrameLog implements FrameSource {
     return low;
   }
 
-  /** Returns the offset of {@code count} contiguous free bytes. */
+  /** Returns the offset of {@code count} contiguous free bytes in the open chunk. */
   private int allocateBytes(int count) {
-    if (frameCount == 0) {
-      if (count <= bytes.length) {
-        return 0;
-      }
-    } else {
-      int headOffset = getOffset(getEntry(0));
-      boolean isWrapped = writeOffset <= headOffset;
-      if (writeOffset + count <= (isWrapped ? headOffset : bytes.length)) {
-        return writeOffset;
-      }
-      if (!isWrapped && count <= headOffset) {
-        return 0;
-      }
+    int offset = frameCount == 0 ? 0 : writeOffset;
+    if (offset + count <= openChunk.length) {
+      return offset;
     }
-    resizeBuffer(2 * (sizeBytes + count));
-    return writeOffset;
+    if (frameCount > 0) {
+      fullChunks.addLast(new FullChunk(openChunk, endTick));
+    }
+    openChunk = acquireChunk(count);
+    openChunkFirstTick = endTick;
+    return 0;
   }
 
-  private void resizeBuffer(int capacityBytes) {
-    byte[] resized = new byte[capacityBytes];
-    writeOffset = 0;
-    for (int index = 0; index < frameCount; index++) {
-      int entry = getEntry(index);
-      int size = getSize(entry);
-      System.arraycopy(bytes, getOffset(entry), resized, writeOffset, size);
-      entries[entry + OFFSET_AND_SIZE] = (long) writeOffset << 32 | size;
-      writeOffset += size;
+  private byte[] acquireChunk(int minSizeBytes) {
+    while (isOldestChunkFree()) {
+      byte[] chunk = fullChunks.removeFirst().bytes;
+      if (chunk.length >= minSizeBytes) {
+        return chunk;
+      }
     }
-    bytes = resized;
+    return new byte[Math.max(2 * minSizeBytes, Math.min(MAX_CHUNK_BYTES, 2 * sizeBytes))];
+  }
+
+  private boolean isOldestChunkFree() {
+    return !fullChunks.isEmpty() && fullChunks.getFirst().endTick <= firstTick;
   }
 
   private void growIndex() {

@@ -18,8 +18,11 @@ class FrameLogTest {
     FrameLog log = new FrameLog();
     List<Expected> expected = new ArrayList<>();
     for (int step = 0; step < 20_000; step++) {
-      // Phases of growth and shrinkage make the ring wrap, grow and trim.
-      if (expected.isEmpty() || random.nextInt(10) < (step / 1_000 % 2 == 0 ? 7 : 3)) {
+      // Phases of growth and shrinkage make the log reuse, add and drop chunks.
+      if (random.nextInt(2_000) == 0) {
+        log.restartAt(random.nextLong(log.getEndTick() + 100));
+        expected.clear();
+      } else if (expected.isEmpty() || random.nextInt(10) < (step / 1_000 % 2 == 0 ? 7 : 3)) {
         expected.add(appendRandomFrame(log, random));
       } else {
         log.discardBefore(expected.removeFirst().endTick());
@@ -30,6 +33,27 @@ class FrameLogTest {
         checkFrame(log, expected.get(random.nextInt(expected.size())), random);
       }
     }
+  }
+
+  @Test
+  void allocatesLittleMoreThanItRetainsAndReusesThat() {
+    Random random = new Random(1);
+    FrameLog log = new FrameLog();
+    while (log.getSizeBytes() < 4 << 20) {
+      appendRandomFrame(log, random);
+      assertThat(log.countCapacityBytes()).isLessThan(log.getSizeBytes() * 11L / 10 + (128 << 10));
+    }
+    long capacityBytes = log.countCapacityBytes();
+
+    log.discardBefore(log.getEndTick());
+    while (log.getSizeBytes() < 3 << 20) {
+      appendRandomFrame(log, random);
+    }
+    assertThat(log.countCapacityBytes()).isLessThanOrEqualTo(capacityBytes);
+
+    log.discardBefore(log.getEndTick());
+    log.trimCapacity();
+    assertThat(log.countCapacityBytes()).isZero();
   }
 
   private static Expected appendRandomFrame(FrameLog log, Random random) {
