@@ -23,6 +23,7 @@ import java.util.stream.LongStream;
 import java.util.zip.CRC32;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs the client against a gateway that never answers by itself. */
 class SubstationRoleTest implements SubstationListener {
@@ -36,6 +37,7 @@ class SubstationRoleTest implements SubstationListener {
   private final List<SealedInput> seals = new ArrayList<>();
   private SubstationRole client;
   private long sessionId;
+  private long lastStatusUnixUs;
 
   @BeforeEach
   void startNodes() {
@@ -74,6 +76,18 @@ class SubstationRoleTest implements SubstationListener {
     assertThat(requests).doesNotHaveAnyElementsOfTypes(SubstationRequest.Inputs.class);
     assertThat(requests).hasAtLeastOneElementOfType(SubstationRequest.ReadCycles.class);
     assertThat(statuses).containsExactly(CycleStatus.LATE);
+  }
+
+  @Test
+  void reportsALateCycleAsSoonAsAStarvedEventLoopRunsAgain() {
+    assertThat(measureReportDelayUs(Duration.ofMillis(900))).isBetween(900_000L, 910_000L);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 287: only the event loop checks deadlines")
+  void reportsALateCycleWithinASecondOfItsDeadlineWhileTheEventLoopIsStarved() {
+    assertThat(measureReportDelayUs(Duration.ofSeconds(3)))
+        .isLessThanOrEqualTo(TIMING.deadlineUs() + 1_000_000);
   }
 
   @Test
@@ -130,11 +144,22 @@ class SubstationRoleTest implements SubstationListener {
   @Override
   public void handleStatus(String substation, long tick, CycleStatus status) {
     statuses.add(status);
+    lastStatusUnixUs = simulation.getUnixUs();
   }
 
   @Override
   public void handleResult(CycleResult result) {
     resultCountsByTimeNs.merge(simulation.getNowNs(), 1, Integer::sum);
+  }
+
+  /** Returns the time from the start of a tick until its unanswered input is reported as late. */
+  private long measureReportDelayUs(Duration stallDuration) {
+    simulation.schedule(
+        1_000_000, () -> simulation.getNode("client").stallProcess(stallDuration.toNanos()));
+    sendQueuedInput(0);
+    simulation.runFor(stallDuration);
+    assertThat(statuses).containsExactly(CycleStatus.LATE);
+    return lastStatusUnixUs - TIMING.getStartUs(TICK);
   }
 
   private void sendQueuedInput(long queuedUs) {

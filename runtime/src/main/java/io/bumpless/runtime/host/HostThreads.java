@@ -115,8 +115,14 @@ record HostThreads(
     clientLoops.forEach(loop -> loop.execute(priority::applyToCurrentThread));
   }
 
-  /** A gateway preempts workers only while it must, because they resume on a cold core. */
+  /**
+   * A gateway preempts workers only while it must, because they resume on a cold core. A client is
+   * never demoted, because it must report late cycles, however busy the nodes beside it are.
+   */
   private static ThreadPriority getSaturatedPriority(Identity.Kind kind) {
+    if (!kind.isNode()) {
+      return ThreadPriority.URGENT;
+    }
     if (Runtime.getRuntime().availableProcessors() < MIN_UNDEMOTED_CORE_COUNT) {
       return ThreadPriority.NORMAL;
     }
