@@ -120,11 +120,8 @@ record HostThreads(
    * never demoted, because it must report late cycles, however busy the nodes beside it are.
    */
   private static ThreadPriority getSaturatedPriority(Identity.Kind kind) {
-    if (!kind.isNode()) {
-      return ThreadPriority.URGENT;
-    }
     if (Runtime.getRuntime().availableProcessors() < MIN_UNDEMOTED_CORE_COUNT) {
-      return ThreadPriority.NORMAL;
+      return kind.isNode() ? ThreadPriority.NORMAL : ThreadPriority.CYCLE;
     }
     return kind == Identity.Kind.WORKER ? ThreadPriority.CYCLE : ThreadPriority.URGENT;
   }

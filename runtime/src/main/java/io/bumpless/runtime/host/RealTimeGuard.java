@@ -7,7 +7,7 @@ import java.util.function.Consumer;
  * Keeps a real-time event loop from starving other threads. A loop that never sleeps is cold,
  * overloaded or catching up. Its cycles are late already, and it depends on the compiler and on
  * background executors, so it has another priority until it keeps up: the normal one, unless the
- * machine has many cores. It is confined to that loop.
+ * machine has many cores or the loop is a client's. It is confined to that loop.
  */
 final class RealTimeGuard {
   static final long CHECK_INTERVAL_NS = 100_000_000;
