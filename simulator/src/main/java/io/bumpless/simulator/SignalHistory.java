@@ -151,17 +151,8 @@ final class SignalHistory {
   }
 
   private boolean holdsValue(String consumer, SignalStatus value) {
-    long firstTick = 0;
-    for (long tick : graphsByTick.descendingKeySet()) {
-      if (!listConsumers(value, tick).contains(consumer)) {
-        break;
-      }
-      firstTick = tick;
-    }
-    if (versionsByFirstTick.getOrDefault(firstTick, List.of()).stream()
-        .filter(version -> version.definition().name().equals(consumer))
-        .map(version -> version.initialValues().get(value.submission().signal()))
-        .anyMatch(initial -> initial != null && initial.originTick() == value.originTick())) {
+    long firstTick = findFirstReadTick(consumer, value, Long.MAX_VALUE);
+    if (startsWithValue(consumer, value, Long.MAX_VALUE)) {
       return true;
     }
     for (SignalStatus status : statuses) {
@@ -175,6 +166,34 @@ final class SignalHistory {
       }
     }
     return false;
+  }
+
+  /**
+   * Returns the tick since which {@code consumer} reads the signal of {@code value}, as of {@code
+   * lastTick}.
+   */
+  private long findFirstReadTick(String consumer, SignalStatus value, long lastTick) {
+    long firstTick = 0;
+    for (long tick : graphsByTick.headMap(lastTick, true).descendingKeySet()) {
+      if (!listConsumers(value, tick).contains(consumer)) {
+        break;
+      }
+      firstTick = tick;
+    }
+    return firstTick;
+  }
+
+  /**
+   * Returns true if {@code consumer}, as of {@code lastTick}, had {@code value} as its initial
+   * value.
+   */
+  private boolean startsWithValue(String consumer, SignalStatus value, long lastTick) {
+    return versionsByFirstTick
+        .getOrDefault(findFirstReadTick(consumer, value, lastTick), List.of())
+        .stream()
+        .filter(version -> version.definition().name().equals(consumer))
+        .map(version -> version.initialValues().get(value.submission().signal()))
+        .anyMatch(initial -> initial != null && initial.originTick() == value.originTick());
   }
 
   private static byte[] encodeValue(SignalStatus status) {
@@ -203,6 +222,10 @@ final class SignalHistory {
             new HashSet<>(
                 listConsumers(status, isRefresh(status) ? ticks.getFirst() : status.originTick()));
         expected.retainAll(listConsumers(status, ticks.getLast()));
+        if (isRefresh(status)) {
+          // Its first offer may precede a later activation, whose consumers start with the value.
+          expected.removeIf(consumer -> startsWithValue(consumer, status, ticks.getFirst()));
+        }
         if (!reached.containsAll(expected)) {
           throw new AssertionError("P4: only " + reached + " get an applied value: " + status);
         }
