@@ -45,6 +45,27 @@ class DegradedNodesTest {
   }
 
   @Test
+  void placesAnAddedComponentAgainIfItLacksAQuorumAndWorkersReturnBeforeTheCommit() {
+    String[] nodes = {"worker-1", "worker-2", "worker-3", "gateway-0", "gateway-1"};
+    cluster.crashNodes(nodes);
+    cluster.runSeconds(2);
+    cluster.submitEdit(
+        "addition",
+        true,
+        network -> {
+          network.addComponent("stage", "sub-0");
+          network.getComponent("stage").replicas = 3;
+        });
+    cluster.awaitState("addition", ChangeState.PREPARING);
+    assertThat(listPlannedTargets("stage")).containsExactly("worker-0");
+
+    cluster.startNodes(nodes);
+    cluster.awaitState("addition", ChangeState.HELD);
+
+    assertThat(listPlannedTargets("stage")).hasSize(3);
+  }
+
+  @Test
   void replacesARemovedWorkerThatStillHasReplicas() {
     assertThat(cluster.getHosts("filter-0")).contains("worker-0");
 
@@ -95,6 +116,13 @@ class DegradedNodesTest {
   }
 
   /** A change may not name a removed worker. */
+  private List<String> listPlannedTargets(String name) {
+    return cluster.log.readState().desired().transitions().getFirst().edits().stream()
+        .filter(edit -> edit.spec().name().equals(name))
+        .flatMap(edit -> edit.targets().stream())
+        .toList();
+  }
+
   private void removeNode(String name) {
     cluster.removeNode(name);
     cluster.network.components.values().forEach(component -> component.nodes = List.of());

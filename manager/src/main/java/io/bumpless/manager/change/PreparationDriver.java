@@ -6,9 +6,12 @@ import io.bumpless.manager.cluster.RehearsalScope;
 import io.bumpless.manager.state.Change;
 import io.bumpless.manager.state.LogEntry;
 import io.bumpless.manager.state.Transition;
+import io.bumpless.model.NodeRole;
+import io.bumpless.model.plan.Replication;
 import io.bumpless.protocol.api.ChangeState;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,6 +41,9 @@ final class PreparationDriver extends ChangeDriver {
 
   private final DeferralPolicy deferrals;
 
+  /** If the change adds a component with too few hosts for a quorum, the workers that were down. */
+  private final List<String> missingWorkers;
+
   /** The number of the transition at the last step. */
   private long epoch;
 
@@ -58,6 +64,17 @@ final class PreparationDriver extends ChangeDriver {
     deferrals = new DeferralPolicy(stateStartNs);
     epoch = getTransition().epoch();
     lastBlockedNs = stateStartNs;
+    missingWorkers =
+        getTransition().edits().stream().anyMatch(this::isAddedWithoutQuorum)
+            ? context.topology().getNames(NodeRole.WORKER).stream()
+                .filter(Predicate.not(context.monitor().observe()::isUp))
+                .toList()
+            : List.of();
+  }
+
+  private boolean isAddedWithoutQuorum(Transition.Edit edit) {
+    return !context.getState().getDesired().deployment().components().containsKey(edit.streamId())
+        && edit.targets().size() < Replication.getQuorum(edit.spec().replicas());
   }
 
   boolean isReady() {
@@ -148,6 +165,11 @@ final class PreparationDriver extends ChangeDriver {
 
   private void commitOrHold(
       Transition transition, Preparation preparation, @Nullable Straggler straggler) {
+    // Repair would copy the state of the few hosts, which no quorum has confirmed.
+    if (missingWorkers.stream().anyMatch(worker -> context.monitor().observe().isUp(worker))) {
+      propose(new LogEntry.Requeue(epoch));
+      return;
+    }
     Optional<String> inputLoss = preparation.findInputLoss(change);
     if (inputLoss.isPresent()) {
       abort(inputLoss.get());
