@@ -13,6 +13,8 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 class PlanPreviewTest {
   @Test
@@ -101,6 +103,18 @@ class PlanPreviewTest {
         .anyMatch(warning -> warning.startsWith("each worker of hub exchanges up to"));
     assertThat(planOffline(createConnectedCluster(5)).warnings())
         .noneMatch(warning -> warning.contains("hub"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 582: the response time bound counts no packets",
+      withExceptions = AssertionFailedError.class)
+  void refusesAComponentWhosePacketsOverloadItsWorkers() {
+    PlanReport plan = planOffline(createConnectedCluster(500));
+
+    // This throws a plain AssertionError, which is not the expected exception.
+    assertThat(plan.warnings()).anyMatch(warning -> warning.startsWith("each worker of hub"));
+    assertThat(plan.refusals().isEmpty()).isFalse();
   }
 
   /** Returns a cluster without a network, whose file has 40 regions around one hub. */
