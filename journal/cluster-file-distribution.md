@@ -28,6 +28,9 @@ The file now keeps the entries of removed nodes, and the leader treats them as l
 A model that replaced every machine of a loaded cluster missed no cycle, but found two losses. Removing gateways one by one deleted the history of removed groups, because only running groups moved (bug 551); `EndedGroupPlanner` now moves
 those too, and a drained gateway counts them as its work. And a client that restarted after all three of its gateways were replaced knew no address, because it kept the newer file only in memory (bug 552).
 
+The first `EndedGroupPlanner` could still lose such a history (bug 651). A group that was removed while it had two members kept two hosts, and a lost host was dropped as soon as a spare was named. So a pause of 11 s and
+one lost disk cost 137 delivered ticks. It now fills up to three hosts, and keeps a lost one until the others have copied. Keeping it for good was rejected: a copy waits for every host to deny the ticks that have expired, so it would never end.
+
 ## The Python client (bug 641)
 
 It knew only the gateways of its constructor, and missed every cycle once its group had moved to others. The obstacle was that Python's standard library verifies a signature only within a TLS handshake.

@@ -7,6 +7,7 @@ import io.bumpless.model.ComponentSpec;
 import io.bumpless.model.Network;
 import io.bumpless.model.NodeRole;
 import io.bumpless.model.Topology;
+import io.bumpless.protocol.ResultPeerMessage;
 import io.bumpless.protocol.api.ChangeRequest;
 import io.bumpless.protocol.api.ChangeStatus;
 import io.bumpless.protocol.api.ClusterStatus;
@@ -106,18 +107,9 @@ class GatewayMembershipTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void historyOfARemovedGroupOutlivesItsGateways(boolean isDrained) {
-    Topology topology = SimulatedCluster.createTopology(9, 3, 3, 0);
-    FaultFixture fixture = new FaultFixture(1, topology, SimulatedCluster.MANAGER_SETTINGS);
-    ComponentSpec kept = Probes.createProbe("a-relay", 1, "a");
-    fixture.applyNetwork(Probes.createNetwork(kept, Probes.createProbe("b-relay", 1, "b")));
-    fixture.runSeconds(2);
-    fixture.applyNetwork(Probes.createNetwork(kept));
-    fixture.runSeconds(8);
-    CycleResult removedCycle =
-        fixture.testbed.feed.getResults().values().stream()
-            .filter(result -> result.substation().equals("b") && result.command() != null)
-            .findFirst()
-            .orElseThrow();
+    FaultFixture fixture = startTwoGroups(9);
+    removeSecondGroup(fixture);
+    CycleResult removedCycle = findRemovedCycle(fixture);
 
     for (String gateway : fixture.testbed.getNames(NodeRole.GATEWAY).subList(0, 6)) {
       if (isDrained) {
@@ -131,6 +123,59 @@ class GatewayMembershipTest {
     }
 
     assertThat(new ResultLogCheck(fixture.testbed).readRecords(removedCycle)).hasSize(3);
+  }
+
+  /** Bug 651. */
+  @Test
+  void groupThatWasRemovedWithTwoMembersGetsAThirdHost() {
+    FaultFixture fixture = startTwoGroups(3);
+    fixture.simulation.getNode("gateway-2").crash();
+    waitUntilUnused(fixture, "gateway-2");
+    removeSecondGroup(fixture);
+    assertThat(listGroupGateways(fixture).getLast()).hasSize(2);
+
+    fixture.simulation.getNode("gateway-2").start();
+    fixture.runSeconds(10);
+
+    assertThat(new ResultLogCheck(fixture.testbed).readRecords(findRemovedCycle(fixture)))
+        .hasSize(3);
+  }
+
+  /** Bug 651. */
+  @Test
+  void lostHostOfARemovedGroupIsAskedUntilTheOthersHaveItsHistory() {
+    FaultFixture fixture = startTwoGroups(7);
+    removeSecondGroup(fixture);
+    List<String> hosts = List.copyOf(listGroupGateways(fixture).getLast());
+    Runnable resumeCopies = dropHistoryPages(fixture);
+    fixture.simulation.getNode(hosts.getFirst()).crash();
+    fixture.testbed.waitUntil(
+        () -> !hosts.containsAll(listGroupGateways(fixture).getLast()), () -> "no spare is added");
+
+    hosts.subList(1, 3).forEach(fixture::replaceDisk);
+    resumeCopies.run();
+    fixture.runSeconds(3);
+    fixture.simulation.getNode(hosts.getFirst()).start();
+    fixture.runSeconds(20);
+
+    assertThat(new ResultLogCheck(fixture.testbed).readRecords(findRemovedCycle(fixture)))
+        .hasSize(4);
+  }
+
+  /** A gap that no other host can fill would otherwise wait for it forever. */
+  @Test
+  void abandonedHostOfARemovedGroupLeavesWithoutACompleteCopy() {
+    FaultFixture fixture = startTwoGroups(7);
+    removeSecondGroup(fixture);
+    String lost = listGroupGateways(fixture).getLast().iterator().next();
+    dropHistoryPages(fixture);
+
+    fixture.simulation.getNode(lost).crash();
+
+    fixture.testbed.waitUntil(
+        () -> !listGroupGateways(fixture).getLast().contains(lost),
+        () -> lost + " is still a host");
+    assertThat(listGroupGateways(fixture).getLast()).hasSize(3);
   }
 
   @Test
@@ -223,6 +268,36 @@ class GatewayMembershipTest {
   private static Network createNetwork(int groupCount, int upgradedCount) {
     return new RegionalNetwork(groupCount, 2, upgradedCount)
         .createNetwork(definition -> new ComponentSpec(definition, 3, List.of()));
+  }
+
+  private static FaultFixture startTwoGroups(int gatewayCount) {
+    Topology topology = SimulatedCluster.createTopology(gatewayCount, 3, 3, 0);
+    FaultFixture fixture = new FaultFixture(1, topology, SimulatedCluster.MANAGER_SETTINGS);
+    fixture.applyNetwork(
+        Probes.createNetwork(
+            Probes.createProbe("a-relay", 1, "a"), Probes.createProbe("b-relay", 1, "b")));
+    fixture.runSeconds(2);
+    return fixture;
+  }
+
+  private static void removeSecondGroup(FaultFixture fixture) {
+    fixture.applyNetwork(Probes.createNetwork(Probes.createProbe("a-relay", 1, "a")));
+    fixture.runSeconds(8);
+  }
+
+  private static CycleResult findRemovedCycle(FaultFixture fixture) {
+    return fixture.testbed.feed.getResults().values().stream()
+        .filter(result -> result.substation().equals("b") && result.command() != null)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** Returns what ends the loss of those pages. */
+  private static Runnable dropHistoryPages(FaultFixture fixture) {
+    return fixture
+        .simulation
+        .getNetwork()
+        .addFilter((_, _, message) -> !(message instanceof ResultPeerMessage.FetchedHistory));
   }
 
   private static void setDrained(FaultFixture fixture, String gateway, boolean isDrained) {

@@ -3,6 +3,7 @@ package io.bumpless.manager.membership;
 import static java.util.Objects.requireNonNull;
 
 import io.bumpless.manager.cluster.Observation;
+import io.bumpless.manager.membership.GatewayAvailability.State;
 import io.bumpless.manager.state.DesiredState;
 import io.bumpless.manager.state.LogEntry.MemberEdit;
 import io.bumpless.protocol.GatewayAssignment.EndedGroup;
@@ -14,8 +15,9 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * Moves the history of removed groups off drained and lost gateways. Such a group has no votes, so
- * a spare just becomes a host, and the drained host leaves once the spare has copied the history.
+ * Keeps the history of each removed group on three gateways that are neither drained nor lost. Such
+ * a group has no votes, so a spare just becomes a host, and the former host leaves once the others
+ * have the whole history.
  */
 record EndedGroupPlanner(DesiredState desired, Observation observation, GatewayPool pool) {
 
@@ -35,21 +37,24 @@ record EndedGroupPlanner(DesiredState desired, Observation observation, GatewayP
   }
 
   private Optional<List<String>> planHosts(List<String> hosts) {
-    List<String> remaining = hosts.stream().filter(host -> !pool.getState(host).isLost()).toList();
+    List<String> lost = hosts.stream().filter(host -> pool.getState(host).isLost()).toList();
+    List<String> remaining = hosts.stream().filter(host -> !lost.contains(host)).toList();
     List<String> staying = remaining.stream().filter(host -> !pool.isDrained(host)).toList();
-    // Of two lost hosts, one may be the only one with the whole history.
-    if (staying.size() == hosts.size()
-        || remaining.isEmpty()
-        || remaining.size() < hosts.size() - 1) {
+    if (remaining.isEmpty()) {
       return Optional.empty();
     }
-    if (staying.size() >= GroupPlan.MEMBER_COUNT) {
-      return staying.stream().allMatch(this::hasCopiedHistory)
-          ? Optional.of(staying)
-          : Optional.empty();
+    if (staying.size() < GroupPlan.MEMBER_COUNT) {
+      return pool.findSpare(staying, hosts)
+          .map(spare -> Stream.concat(hosts.stream(), Stream.of(spare)).toList());
     }
-    return pool.findSpare(staying, hosts)
-        .map(spare -> Stream.concat(remaining.stream(), Stream.of(spare)).toList());
+    if (staying.size() < hosts.size() && staying.stream().allMatch(this::hasCopiedHistory)) {
+      return Optional.of(staying);
+    }
+    // A copy waits for every host's answer about ticks that have expired at the others. But of two
+    // lost hosts, one may be the only one with the whole history.
+    return lost.size() == 1 && pool.getState(lost.getFirst()) == State.ABANDONED
+        ? Optional.of(remaining)
+        : Optional.empty();
   }
 
   private boolean hasCopiedHistory(String gateway) {
