@@ -13,9 +13,11 @@ import io.bumpless.protocol.api.ChangeStatus;
 import io.bumpless.protocol.api.ClusterStatus;
 import io.bumpless.protocol.api.NetworkHistory;
 import io.bumpless.protocol.api.Problem;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -132,13 +134,18 @@ class GatewayMembershipTest {
     fixture.simulation.getNode("gateway-2").crash();
     waitUntilUnused(fixture, "gateway-2");
     removeSecondGroup(fixture);
+    fixture.testbed.waitUntil(
+        () -> countGroups(fixture, "gateway-0") == 1, () -> "no cut retires the removed group");
     assertThat(listGroupGateways(fixture).getLast()).hasSize(2);
 
     fixture.simulation.getNode("gateway-2").start();
     fixture.runSeconds(10);
 
-    assertThat(new ResultLogCheck(fixture.testbed).readRecords(findRemovedCycle(fixture)))
-        .hasSize(3);
+    assertThat(listGroupGateways(fixture).getLast()).hasSize(3);
+    // The returning gateway has the earlier ones on its own disk.
+    CycleResult lastCycle =
+        streamRemovedCycles(fixture).max(Comparator.comparingLong(CycleResult::tick)).orElseThrow();
+    assertThat(new ResultLogCheck(fixture.testbed).readRecords(lastCycle)).hasSize(3);
   }
 
   /** Bug 651. */
@@ -286,10 +293,12 @@ class GatewayMembershipTest {
   }
 
   private static CycleResult findRemovedCycle(FaultFixture fixture) {
+    return streamRemovedCycles(fixture).findFirst().orElseThrow();
+  }
+
+  private static Stream<CycleResult> streamRemovedCycles(FaultFixture fixture) {
     return fixture.testbed.feed.getResults().values().stream()
-        .filter(result -> result.substation().equals("b") && result.command() != null)
-        .findFirst()
-        .orElseThrow();
+        .filter(result -> result.substation().equals("b") && result.command() != null);
   }
 
   /** Returns what ends the loss of those pages. */

@@ -57,7 +57,9 @@ class SlowOutputRestoreTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 500: the gateways expect no output from before the first activation")
+  @ExpectedToFail(
+      value = "Bug 500: the gateways expect no output from before the first activation",
+      withExceptions = AssertionError.class)
   void consumerGetsTheOutputAtItsDueTick() {
     restored.simulation.runFor(Duration.ofSeconds(50));
 

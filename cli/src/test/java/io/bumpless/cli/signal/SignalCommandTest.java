@@ -7,11 +7,15 @@ import io.bumpless.cli.CommandResult;
 import io.bumpless.cli.ExitCode;
 import io.bumpless.cli.ExternalProgram;
 import io.bumpless.cli.InProcessCluster;
+import io.bumpless.client.operator.OperatorClient;
 import io.bumpless.model.SignalSpec;
 import io.bumpless.node.launch.ClusterSize;
+import io.bumpless.protocol.api.NetworkHistory;
+import io.bumpless.runtime.cluster.ClusterDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
@@ -138,6 +142,20 @@ class SignalCommandTest {
     Path stateFile = directory.resolve("relay.state");
     cluster.runCommand("state", "export", "renamed-relay", stateFile).assertExitCode(0);
     assertThat(Files.readAllBytes(stateFile)).containsSequence(payload);
+    // The backup's state has that value too, so only the history shows that the managers gave it.
+    assertThat(fetchRunningVersion().initialValues())
+        .hasEntrySatisfying("limit", value -> assertThat(value.payload()).isEqualTo(payload));
+  }
+
+  private NetworkHistory.ComponentVersion fetchRunningVersion() throws IOException {
+    ClusterDirectory files = cluster.getDirectory();
+    try (var client =
+        new OperatorClient(
+            files.readCluster(),
+            files.readCredential(ClusterDirectory.ADMINISTRATOR),
+            Duration.ofMinutes(1))) {
+      return client.getNetworkHistory(Long.MAX_VALUE - 1, Long.MAX_VALUE).components().getFirst();
+    }
   }
 
   private void applyNetwork(String text) throws IOException {

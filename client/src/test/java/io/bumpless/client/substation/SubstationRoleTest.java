@@ -84,7 +84,9 @@ class SubstationRoleTest implements SubstationListener {
   }
 
   @Test
-  @ExpectedToFail("Bug 287: only the event loop checks deadlines")
+  @ExpectedToFail(
+      value = "Bug 287: only the event loop checks deadlines",
+      withExceptions = AssertionError.class)
   void reportsALateCycleWithinASecondOfItsDeadlineWhileTheEventLoopIsStarved() {
     assertThat(measureReportDelayUs(Duration.ofSeconds(3)))
         .isLessThanOrEqualTo(TIMING.deadlineUs() + 1_000_000);
