@@ -169,7 +169,7 @@ rig scenarios that are not in this repository, and "the checker" is a verifier o
 - [What the bug fixes cost](cost-of-the-fixes.md)
 - [Hedged frames and leaderless sealing under real stalls](stalls-with-real-processes.md)
 - [An irregular grid of 900 substations at 60 Hz](irregular-grid.md)
-- [The second target on separate machines](national-grid.md)
+- [2,400 substations at 60 Hz on separate machines](national-grid.md)
 - [One region on 33 machines](one-region-on-33-machines.md)
 
 ## Bugs
