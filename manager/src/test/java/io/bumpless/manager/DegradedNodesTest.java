@@ -115,7 +115,6 @@ class DegradedNodesTest {
     assertThat(cluster.getChange("grow").state()).isEqualTo(ChangeState.REFUSED);
   }
 
-  /** A change may not name a removed worker. */
   private List<String> listPlannedTargets(String name) {
     return cluster.log.readState().desired().transitions().getFirst().edits().stream()
         .filter(edit -> edit.spec().name().equals(name))
@@ -123,6 +122,7 @@ class DegradedNodesTest {
         .toList();
   }
 
+  /** A change may not name a removed worker. */
   private void removeNode(String name) {
     cluster.removeNode(name);
     cluster.network.components.values().forEach(component -> component.nodes = List.of());
