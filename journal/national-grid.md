@@ -19,7 +19,7 @@ Shards by name would have made each load generator exchange messages with all 12
 | The limit: links, fsync and steps | 0 | 18 | | | |
 | An eighth, on 43 machines | 1.5% of 1,620,000 | 24 | 1.1 to 2.8; 17 | 1.9%; 8.6% | No violation |
 | The whole | **84%** of 12,960,000 | 71 | 2.0 to 3.2; never | 2.3%; 7.5% | No wrong command, but the move did not end: [bug 580](bug-580-change-waits-for-former-gateways.md) |
-| The whole, on another cluster after that fix | **69%** | 60 | 1.6 to 2.2; 36 | 1.1%; 3.1% | Pending; the rig found no violation |
+| The whole, on another cluster after that fix | **69%** | 60 | 1.6 to 2.2; 36 | 1.1%; 3.1% | No violation |
 | Its first 30 s without the wide-area component, on that cluster | 0.95% of 4,320,000 | 15 | 1.6 to 1.7 | 0.8%; 5.3% | No violation |
 
 Without the product, a timer was 1.4 to 1.8 ms late at p99. A round trip within a site took 3 ms, and 13 ms at p99; an fsync 0.8 and 8 ms. The load generators sent up to 0.6% of the inputs after the input wait of 10 ms, and those count as missed.
