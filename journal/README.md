@@ -491,6 +491,7 @@ rig scenarios that are not in this repository, and "the checker" is a verifier o
 - [Bug 580: a change waited for gateways that had left its groups](bug-580-change-waits-for-former-gateways.md)
 - [Bug 581: a quorum was lowered while the other replicas were starting](bug-581-quorum-lowered-while-replicas-start.md)
 - [Bug 582: admission counts no packets](national-grid.md#what-stands-in-the-way)
+- [Bug 583: late cycles on busy hosts](full-size-before-the-release.md#what-stands-in-the-way)
 - [Bug 640: the first ticks wait for a lost site](lost-site.md#measurements)
 - [Bug 641: the Python client learned of no new gateway](cluster-file-distribution.md)
 - [Bug 642: a slow copy of a state is repeated](recovery-time.md)

@@ -41,6 +41,8 @@ On such machines, declare the measured delays, or lower `input_wait_ms`.
 | `LostSiteTest`, for each of the three sites | 3 at most | 0, also at the return |
 | Simulator, `sites-large`, north and a third of the substations cut off for 8 s | | 0 of 5,200 |
 | [499 machines](full-size-with-spare-gateways.md), with 0.1% packet loss. The return was not measured | | 95 of about 91,000; 7 of them in the first three ticks |
+| [33 machines](one-region-on-33-machines.md), for each of the three sites | 3 | 18, 0 and 18 of about 4,000; 0 at the return |
+| [499 machines on busy hosts](full-size-before-the-release.md#faults), with 0.1% packet loss | | 4.5%; 0.16% after the return |
 | Real processes without link delays: a gateway, a worker and one of two load generators paused for 6 s | 2 | 0 of 5,600 |
 
 The first ticks must wait, because nothing tells yet that the input will not come. On machines that exceed the allowances, up to three ticks can therefore still be late, instead of 66 (bug 640). `LostSiteTest.noTickWaitsForALostSite` is expected to fail.
