@@ -492,7 +492,10 @@ rig scenarios that are not in this repository, and "the checker" is a verifier o
 - [Bug 581: a quorum was lowered while the other replicas were starting](bug-581-quorum-lowered-while-replicas-start.md)
 - [Bug 582: admission counts no packets](national-grid.md#what-stands-in-the-way)
 - [Bug 583: late cycles on busy hosts](full-size-before-the-release.md#what-stands-in-the-way)
+- [Bug 620: the commit of a held change loses inputs without consent](bug-145-unloadable-version-stalls-its-region.md)
 - [Bug 640: the first ticks wait for a lost site](lost-site.md#measurements)
 - [Bug 641: the Python client learned of no new gateway](cluster-file-distribution.md)
 - [Bug 642: a slow copy of a state is repeated](recovery-time.md)
 - [Bug 650: a restored state commands an old set-point](bug-650-restored-state-commands-an-old-set-point.md)
+- [Bug 651: a pause and one lost disk lose the history of a removed group](cluster-file-distribution.md)
+- [Bug 652: a differing replay goes unnoticed after a power loss](bug-652-replay-unnoticed-after-a-power-loss.md)

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -75,6 +76,19 @@ class LostHistoryTest {
 
     fixture.waitForResolution(Resolution.Kind.HISTORY_LOST);
     fixture.waitForProblem(Problem.Kind.COMPONENT_FAILED);
+  }
+
+  @Test
+  void powerLossEverywhereBehindALaggingGatewayIsReported() {
+    checkPowerLossBehindALaggingGateway(0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 652: the replay goes unnoticed if the gateways exchange their results before it",
+      withExceptions = AssertionError.class)
+  void powerLossEverywhereBehindALaggingGatewayIsReportedIfWorkersStartLater() {
+    checkPowerLossBehindALaggingGateway(3);
   }
 
   /** The fence starts a generation, and the gateways have delivered nothing in it. */
@@ -180,6 +194,21 @@ class LostHistoryTest {
     fixture.runSeconds(100);
 
     checkFailureAndRemedy(createNetwork(1L << 60));
+  }
+
+  private void checkPowerLossBehindALaggingGateway(int workerDelaySeconds) {
+    runUntilAfterACut();
+    fixture.simulation.getNode("gateway-2").crash();
+    fixture.runSeconds(1);
+    Stream.of(NodeRole.values()).forEach(fixture::crashNodes);
+    fixture.startNodes(NodeRole.GATEWAY);
+    fixture.startNodes(NodeRole.MANAGER);
+    fixture.runSeconds(workerDelaySeconds);
+    fixture.startNodes(NodeRole.WORKER);
+    fixture.runSeconds(30);
+
+    assertThat(listSums()).as("the sums of one history").isSorted();
+    assertThat(fixture.simulation.getPathCount(Resolution.Kind.HISTORY_LOST)).isPositive();
   }
 
   private void runUntilAfterACut() {
