@@ -39,6 +39,12 @@ class SimulationRunTest {
     assertThat(SimulationRun.runSeed(701008).counters().get("change APPLIED")).isGreaterThan(1);
   }
 
+  /** In this run, a correct component cannot recompute, because its fragment reads the defect. */
+  @Test
+  void disputeEndsWithoutTheVoteOfABlockedComponent() {
+    assertThat(SimulationRun.runSeed(6007105).counters().get("change APPLIED")).isGreaterThan(1);
+  }
+
   /** In this run, a change puts a live replica in one fragment with one that repair is adding. */
   @Test
   void activationWaitsForNoLaggingReplica() {

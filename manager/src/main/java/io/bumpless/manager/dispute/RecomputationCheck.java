@@ -33,7 +33,7 @@ final class RecomputationCheck {
       continueRecomputedStates(dispute);
       return;
     }
-    List<RecomputationVote> causes = findFirstUnconfirmed(unconfirmed);
+    List<RecomputationVote> causes = omitBlocked(findFirstUnconfirmed(unconfirmed));
     if (causes.stream().anyMatch(cause -> cause.verdict == RecomputationVote.Verdict.INCOMPLETE)) {
       return;
     }
@@ -119,6 +119,16 @@ final class RecomputationCheck {
             .filter(vote -> vote.verdict != RecomputationVote.Verdict.INCOMPLETE)
             .toList();
     return !first.isEmpty() ? first : complete.isEmpty() ? unconfirmed : complete;
+  }
+
+  /**
+   * A component may share a fragment with a consumer of one that differs, and then never votes. If
+   * it is nondeterministic too, it gets a dispute of its own.
+   */
+  private static List<RecomputationVote> omitBlocked(List<RecomputationVote> causes) {
+    List<RecomputationVote> voted =
+        causes.stream().filter(RecomputationVote::hasQuorumOfVotes).toList();
+    return voted.isEmpty() ? causes : voted;
   }
 
   private static Dispute.Recomputing copyRecomputing(

@@ -69,6 +69,10 @@ final class RecomputationVote {
     verdict = judgeVotes();
   }
 
+  boolean hasQuorumOfVotes() {
+    return hosting.hasQuorum(votes::containsKey);
+  }
+
   /** Returns true if the replicas have read different histories, so that the cause is upstream. */
   boolean hasDifferingInputs() {
     return histories.values().stream()
@@ -114,7 +118,7 @@ final class RecomputationVote {
       return Verdict.CONFIRMED;
     }
     boolean isComplete =
-        hosting.hasQuorum(votes::containsKey)
+        hasQuorumOfVotes()
             && hosting.hosts().stream()
                 .allMatch(
                     host ->
