@@ -9,4 +9,6 @@ The seed showed a second fault. When a replica moved to another region in the mi
 
 **Fix.** A rebuild omits a replica in a slow step, as it omits one that a replay does not run, and leaves its fragment alone. It is repeated when the step ends. The end of a tick wakes the region that has the replica now.
 
-**Tests.** `SlowComponentTest.regionsMergeDuringALongStepWithoutAMissedCycle` and `formerNeighborIsSwappedDuringTheFirstLongStepWithoutAMissedCycle`.
+That fix was incomplete. An action that waited for the end of a slow step, such as a rehearsal, still held all fragments of the group, and so made another slow component late (seed 6007123). It now holds only that replica's.
+
+**Tests.** `shortStepsContinueDuringALongOneWhileASwitchToFastIsHeld`, `SlowComponentTest.regionsMergeDuringALongStepWithoutAMissedCycle` and `formerNeighborIsSwappedDuringTheFirstLongStepWithoutAMissedCycle`.

@@ -334,6 +334,27 @@ class SlowComponentTest {
     checkNothingIsLate();
   }
 
+  /** Their pending epoch has both in one fragment, and the migration polls the long one. */
+  @Test
+  void shortStepsContinueDuringALongOneWhileASwitchToFastIsHeld() {
+    applyNetwork(
+        createSlow("scada", 1, LONG_RATE, LONG_STEP_US, 0, 1, 2),
+        createSlow("agc", 1, new StepRate(4, 3, 2), 2_000, 0, 1, 2));
+    runUntilRelease(LONG_RATE);
+    runForSeconds(8);
+    Network fast =
+        createNetwork(
+            1,
+            createSlow("scada", 2, StepRate.EVERY_TICK, 1_000, 0, 1, 2),
+            createSlow("agc", 2, StepRate.EVERY_TICK, 1_000, 0, 1, 2));
+    ChangeRequest held = new ChangeRequest("held", fast, null, true, "");
+
+    testbed.callLeader(service -> service.submitChange("operator", held));
+    runForSeconds(6);
+
+    checkNothingIsLate();
+  }
+
   /** Unlike a committed change, it can then be cancelled, or overtaken by a revert. */
   @Test
   void changeOfARateWaitsForTheRunningStepBeforeItsCommit() {

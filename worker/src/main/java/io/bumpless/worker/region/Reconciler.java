@@ -229,12 +229,19 @@ final class Reconciler {
     for (DeferredAction deferred : due) {
       if (deferred.replicas().stream().anyMatch(Replica::isStepping)) {
         deferredActions.add(deferred);
-        for (Replica replica : deferred.replicas()) {
-          fragments.getFragments(replica.getStreamId()).forEach(each -> holdFragment(each, false));
-        }
+        deferred.replicas().forEach(this::holdFragments);
       } else {
         deferred.action().run();
         deferred.replicas().forEach(replica -> changedIds.add(replica.getStreamId()));
+      }
+    }
+  }
+
+  /** The other fragments of its group do not wait for a slow step. */
+  private void holdFragments(Replica replica) {
+    for (Fragment fragment : fragments.getFragments(replica.getStreamId())) {
+      if (!replica.isInSlowStep() || fragment.getReplicas().contains(replica)) {
+        holdFragment(fragment, false);
       }
     }
   }
