@@ -1,5 +1,7 @@
 # Bug 1: A nondeterministic component is failed from before delivered ticks
 
+The recording that this entry describes was later replaced by [selecting a state](selecting-a-state.md).
+
 It was a documented limit; a model that checked client histories reproduced it. A component kept a clock reading in a Java field, and the state of its healthy consumer lost 149 delivered ticks.
 
 **Cause.** A resolution recomputes the region from the cut. The component could not repeat its earlier outputs, so the only result on which its replicas agreed was a failure from the cut.

@@ -1,5 +1,7 @@
 # Bug 3: A lost state costs its consumers their delivered ticks
 
+The recording that this entry describes was later replaced by [selecting a state](selecting-a-state.md).
+
 It was known from reading; models that tested the workers and client histories reproduced it. After both holders of a state lost their disks, a counter downstream fell from 182 to 115 at its next restart.
 
 **Cause.** The resolution failed every step after the cut, including those whose outputs had been consumed. Any replay of a consumer then lost them.

@@ -8,6 +8,6 @@ old placement and a lowered quorum. Repair then copied the wrong state to the ot
 **Wrong guess.** The output first differed at the activation that gave it a signal upstream. That was only the first tick at which anything read it.
 
 **Fix.** Such a change is planned again if a worker that was down has returned by its commit. Waiting for the workers instead would refuse every addition during their outage. So while they stay down, the quorum is still lowered,
-`status` says so, and wrong memory is not masked.
+`status` says so, and wrong memory is not masked. By reading, that also applies to a change that was held during such an outage and is committed afterwards.
 
 **Test.** `DegradedNodesTest.placesAnAddedComponentAgainIfItLacksAQuorumAndWorkersReturnBeforeTheCommit`.
