@@ -118,6 +118,7 @@ rig scenarios that are not in this repository, and "the checker" is a verifier o
 - [The optimizing compiler in every role](trained-compiler.md)
 - [Which code the optimizing compiler takes](optimized-code.md)
 - [The CPU time of a node's start](start-up-time.md)
+- [The speed targets: where they stand](speed-targets.md)
 - [Real-time scheduling of the event loops](real-time-scheduling.md)
 - [Workers with one core](one-core-workers.md)
 - [Deleting files without stalling fsyncs](file-deletion.md)

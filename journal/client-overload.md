@@ -36,3 +36,19 @@ The limit is 1,100 ms. It still failed for 5,600 substations on six cores, at up
 did not run. On ten cores with 20% steal, the rig's own young collections took up to 2.1 s.
 
 `InputQueueTest`, `SubstationRoleTest` and `ClientOverloadTest` cover these rules.
+
+### A connection per substation on saturated cores
+
+With 600 clients and two busy processes on the cluster's four cores, the late reports came back. Each came at the moment at which its input was sent, so the client's loop had not run. `RealTimeGuard` had returned it to the normal priority,
+behind the real-time loops of the nodes.
+
+| priority of a saturated client | result |
+| --- | --- |
+| Normal | Of four runs, one had 52,651 late reports, the worst at 7.7 s, and one had 102. Two did not finish in 125 s |
+| Above the nodes' loops: "Never demote the event loop of a real-time client" | None of three runs finished in 125 s. The clients probably starved the cluster |
+| **Equal to theirs** | One run: the latest report came at 152 ms, and 29 of 144,000 cycles were missed |
+
+The last build also [compiles less at its start](start-up-time.md), so that single run does not show this change's gain by itself. A loop that gets no CPU time for a second still reports late, because listeners are promised one thread.
+`SubstationRoleTest` has that as an expected failure, and checks that the report comes as soon as the loop runs.
+
+900 clients saturate four cores even without inputs, because gateways answer every tick on every connection. Of two such runs, one never applied its network, and the other never resolved its cycles.
