@@ -490,6 +490,7 @@ rig scenarios that are not in this repository, and "the checker" is a verifier o
 - [Bug 563: an absent output hid an older one](bug-556-late-slow-outputs.md#bug-563)
 - [Bug 564: a component started on one worker although all had returned](bug-564-stale-placement-without-a-quorum.md)
 - [Bug 565: a dispute waited for a component that could not recompute](bug-565-dispute-waits-for-a-blocked-component.md)
+- [Bug 566: the first input after attaching is refused](bug-566-first-input-after-attaching.md)
 - [Bug 580: a change waited for gateways that had left its groups](bug-580-change-waits-for-former-gateways.md)
 - [Bug 581: a quorum was lowered while the other replicas were starting](bug-581-quorum-lowered-while-replicas-start.md)
 - [Bug 582: admission counts no packets](national-grid.md#what-stands-in-the-way)

@@ -6,6 +6,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SimulationRunTest {
 
@@ -43,6 +44,14 @@ class SimulationRunTest {
   @Test
   void disputeEndsWithoutTheVoteOfABlockedComponent() {
     assertThat(SimulationRun.runSeed(6007105).counters().get("change APPLIED")).isGreaterThan(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 566: the first input after a substation has attached is refused",
+      withExceptions = AssertionError.class)
+  void firstInputOfAnAttachedSubstationIsAccepted() {
+    assertThat(SimulationRun.runSeed(6016192).counters().get("change APPLIED")).isGreaterThan(1);
   }
 
   /** In this run, a change puts a live replica in one fragment with one that repair is adding. */
