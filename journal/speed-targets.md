@@ -69,3 +69,8 @@ A young generation of 120 MiB halved the count again, but raised the median paus
 **A saturated client keeps its priority**; see [bug 287](client-overload.md#a-connection-per-substation-on-saturated-cores).
 
 **Seen, and not changed.** The training run writes no incremental snapshot, so a worker loads those classes at its first one, partly on its event loop, which took 13 ms. A second series for the chunks was void, because two rigs shared an output directory.
+
+## The regression benchmark
+
+`scripts/benchmark regression` ran on 200 substations with a warm-up of 6 s. With JVM options that raised the CPU time from 276 to 966 µs per cycle, it exited with 1 and named three measures. With options that changed nothing measurable
+(520 and 518 µs), it exited with 0. A slowdown of exactly two was not produced; its tolerance is 15%.
