@@ -502,3 +502,4 @@ rig scenarios that are not in this repository, and "the checker" is a verifier o
 - [Bug 650: a restored state commands an old set-point](bug-650-restored-state-commands-an-old-set-point.md)
 - [Bug 651: a pause and one lost disk lose the history of a removed group](cluster-file-distribution.md)
 - [Bug 652: a differing replay goes unnoticed after a power loss](bug-652-replay-unnoticed-after-a-power-loss.md)
+- [Bug 653: a power loss widens a dispute to its region](bug-653-power-loss-widens-a-dispute.md)
