@@ -152,6 +152,7 @@ rig scenarios that are not in this repository, and "the checker" is a verifier o
 - [Where the time goes at full size, when work leaves slow machines](full-size-with-relocation.md)
 - [Where the time goes at full size, with spare gateways](full-size-with-spare-gateways.md)
 - [Where the time goes at full size, before the release](full-size-before-the-release.md)
+- [Two builds in one cluster](two-builds-in-one-cluster.md)
 
 ## Measurements on one machine
 
