@@ -11,7 +11,7 @@ The machines and the load are those of the previous runs. The build is the commi
 The last two were added after the first two had missed, to see how much a run varies.
 
 **These hosts were much busier.** Without the product, a timer was 2.2 ms late at p99 and 10 ms at p99.9, against 1.1 and 5 before. A round trip within a site took 2.4 ms, and 10 ms at p99; an fsync 0.7 and 9.6 ms, against 2.8 at p99.
-Idle workers lost 5% of their time, and the load generators up to 60% for many seconds. The runs cannot separate that from the changes of the code since.
+Idle workers lost 5% of their time, and the load generators up to 60% for many seconds. These runs cannot separate that from the changes of the code since; [a later comparison](two-builds-in-one-cluster.md) ran both builds on busy hosts.
 
 | run | missed | in each swap; in the move | p50, ms | swaps; move, s | steal of the median worker; gateway; worst 5 s of a generator |
 | --- | --- | --- | --- | --- | --- |
