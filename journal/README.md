@@ -142,6 +142,7 @@ rig scenarios that are not in this repository, and "the checker" is a verifier o
 - [Fourth independent check of the promises](promise-check-after-recovery-fixes.md)
 - [Fifth independent check of the promises](promise-check-after-load-fixes.md)
 - [Sixth independent check of the promises](promise-check-after-tenfold-fixes.md)
+- [The checks before 0.2.0](checks-before-0.2.0.md)
 
 ## Measurements on many machines
 
